@@ -107,6 +107,7 @@ For a first look, read these in order:
 ## Spreading history among plants
 
 - [Cutting the exchange into parts that own their state](exchange-parts.md)
+- [Splitting the runtime by role](split-by-role.md)
 - [Shift change: the bottleneck as it moved](shift-change-speed.md)
 - [Finding the chains that differ: a trie, not a rateless IBLT](trie-or-iblt.md)
 - [Shifts are pulled, not pushed down a tree](pull-or-push.md)

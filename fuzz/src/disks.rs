@@ -4,7 +4,7 @@ use crate::fixtures::*;
 use crate::pieces;
 use std::sync::LazyLock;
 use twinlaw_history::Identity;
-use twinlaw_runtime::{At, Replica};
+use twinlaw_runtime::{At, Replica, Roles};
 use twinlaw_store::{Disk, MemoryDisk, read_file, records_offset, replace_file};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -38,7 +38,7 @@ fn names(disk: &MemoryDisk, prefix: &str) -> Vec<String> {
 
 /// Reads what a node that has opened would read first.
 fn look_around(node: &Replica) {
-    let _ = (node.history_hash(), node.entries(), node.changes(None, 10), node.needs_seal());
+    let _ = (node.history_hash(), node.entries(), node.changes(None, 10), node.tablet().map(|it| it.needs_seal()));
     node.store().shelf().list().iter().for_each(|shelved| _ = node.store().shelf().load(shelved.id));
 }
 
@@ -138,7 +138,7 @@ pub fn damage(input: &[u8]) -> Option<()> {
             maintain(&node);
         }
         look_around(&node);
-        let _ = (node.verify(&mut |_| {}), node.seal(Vec::new()));
+        let _ = (node.verify(&mut |_| {}), node.tablet().map(|it| it.seal(Vec::new())));
     }
     Some(())
 }

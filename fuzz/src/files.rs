@@ -11,7 +11,11 @@ pub fn convert(name: &str, input: &[u8]) -> Option<()> {
     let options = Options {
         part: chosen(0).then(|| "SN-{serial}".to_owned()),
         decimal: (is_csv && chosen(1)).then_some(if chosen(2) { DecimalMark::Comma } else { DecimalMark::Point }),
-        lower_tolerance: (is_csv && chosen(3)).then_some(if chosen(4) { LowerTolerance::Signed } else { LowerTolerance::Unsigned }),
+        lower_tolerance: (is_csv && chosen(3)).then_some(if chosen(4) {
+            LowerTolerance::Signed
+        } else {
+            LowerTolerance::Unsigned
+        }),
         encoding: chosen(5).then(|| "windows-1252".to_owned()),
         utc_offset: chosen(6).then(|| "-05:00".parse().unwrap()),
         same_piece: !is_csv && chosen(7),

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use std::sync::{Arc, LazyLock};
 use twinlaw_history::*;
-use twinlaw_runtime::{Admit, Contents, LaneRequest, Options, Replica, TickInput, WaitingOrder, WorkList};
+use twinlaw_runtime::{Admit, Contents, LaneRequest, Options, Replica, Roles, TickInput, WaitingOrder, WorkList};
 use twinlaw_store::{MemoryDisk, Source, Spool};
 
 pub const NOW_MS: i64 = 1_800_000_000_000;
@@ -28,7 +28,7 @@ pub fn open(disk: &MemoryDisk, identity: &Identity) -> Option<Arc<Replica>> {
     let mut options = Options::new(identity, 1);
     (options.store.checkpoint_bytes, options.store.large_suffix_bytes) = (2 << 10, 4 << 10);
     options.store.inline_suffix_bytes = 0;
-    let replica = Replica::open(Arc::new(disk.clone()), identity.clone(), 1, options).ok()?;
+    let replica = twinlaw_runtime::open_replica(Arc::new(disk.clone()), identity.clone(), 1, options).ok()?;
     replica.set_ready(true);
     Some(Arc::new(replica))
 }
@@ -50,7 +50,7 @@ pub fn admit(replica: &Replica, spool: Spool) -> Option<()> {
 
 pub fn everything(replica: &Arc<Replica>) -> Vec<u8> {
     let mut suffix = Vec::new();
-    replica.write_suffix(&Contents::Everything, &mut suffix).unwrap();
+    twinlaw_runtime::write_suffix(replica, &Contents::Everything, &mut suffix).unwrap();
     suffix
 }
 
@@ -113,7 +113,7 @@ fn about(part: &str, mut fields: Value) -> Value {
 
 pub fn tick(plant: &Replica, orders: &[String], extras: Vec<Item>) {
     let orders = orders.iter().map(|order| WaitingOrder::parse(order.as_bytes(), "api").unwrap()).collect();
-    plant.tick(TickInput { orders, extras, now_ms: NOW_MS, ..TickInput::default() }).unwrap();
+    plant.as_plant().tick(TickInput { orders, extras, now_ms: NOW_MS, ..TickInput::default() }).unwrap();
 }
 
 /// The disks of the first plant and the first tablet, after they have worked together. The plant has an index and a
@@ -125,9 +125,9 @@ pub static DISKS: LazyLock<[MemoryDisk; 2]> = LazyLock::new(|| {
     let decrees = seal_suffix(&ROOT, None, [Item::Decree(Decree::Schema(1))], false).unwrap();
     plant.admit(&[plant.store().verify_packs(&decrees, Source::Peer).unwrap().into()]).unwrap();
     tick(&plant, &orders[..2], vec![Item::Keepers(twinlaw_history::Keepers::new(vec![PLANTS[1].id()]))]);
-    tablet.set_work_list(WorkList::Parts(PARTS.map(String::from).into())).unwrap();
+    tablet.as_tablet().set_work_list(WorkList::Parts(PARTS.map(String::from).into())).unwrap();
     admit(&tablet, lanes(&plant)).unwrap();
-    tablet.record(patches.as_bytes(), Some("first"), NOW_MS).unwrap();
+    tablet.as_tablet().record(patches.as_bytes(), Some("first"), NOW_MS).unwrap();
     admit(&plant, spool(&plant, &everything(&tablet))).unwrap();
     maintain(&plant);
     let (writer, snapshot) = (TABLETS[0].id(), plant.store().snapshot());
@@ -139,7 +139,7 @@ pub static DISKS: LazyLock<[MemoryDisk; 2]> = LazyLock::new(|| {
     maintain(&tablet);
     tablet.set_note("a note", Some(b"its value")).unwrap();
     for key in ["second", "third"] {
-        tablet.record(patches.as_bytes(), Some(key), NOW_MS).unwrap();
+        tablet.as_tablet().record(patches.as_bytes(), Some(key), NOW_MS).unwrap();
     }
     disks
 });

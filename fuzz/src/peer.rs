@@ -8,7 +8,7 @@ use twinlaw_exchange::{Command, Ends, Job, LinkId, MESSAGE_BYTES_MAX, Now};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Identity, PhotoId};
 use twinlaw_runtime::core::{Core, Output};
-use twinlaw_runtime::{Config, Replica, WaitingOrder, WorkList};
+use twinlaw_runtime::{Config, Replica, Roles, WaitingOrder, WorkList};
 use twinlaw_store::{Missing, Source};
 
 /// The kinds of piece. A tag's lowest bit chooses the peer: a plant or a tablet.
@@ -42,7 +42,7 @@ struct Node {
 fn replica(kind: u8) -> Option<Arc<Replica>> {
     let replica = [plant, tablet, tablet].get(usize::from(kind))?();
     if kind == 2 {
-        replica.set_work_list(WorkList::All).unwrap();
+        replica.as_tablet().set_work_list(WorkList::All).unwrap();
     }
     Some(replica)
 }
@@ -106,15 +106,19 @@ impl Node {
         let (replica, is_odd) = (self.core.replica().clone(), choice / ACTS % 2 == 1);
         match choice % ACTS {
             0 => self.order(choice, r#"{"kind":"release","part":"P"}"#),
-            1 => _ = replica.record(patches()[0].as_bytes(), None, NOW_MS),
+            1 => _ = replica.tablet().map(|it| it.record(patches()[0].as_bytes(), None, NOW_MS)),
             2 => self.order(choice, r#"{"kind":"hold","part":"A","ref":"H","text":"wait"}"#),
-            3 => _ = replica.record(patches().concat().as_bytes(), Some(&choice.to_string()), NOW_MS),
+            3 => {
+                _ = replica
+                    .tablet()
+                    .map(|it| it.record(patches().concat().as_bytes(), Some(&choice.to_string()), NOW_MS))
+            }
             4 if is_odd => self.order(choice, r#"{"kind":"end-recall","gauge":"G","text":"mended"}"#),
             4 => self.order(choice, r#"{"kind":"recall","gauge":"G","text":"dropped"}"#),
             5 => self.core.census(is_odd.then(|| TABLETS[1].id()), Box::new(drop)),
             6 => self.core.fetch_photo(PhotoId::default(), Box::new(drop)),
-            7 if is_odd => _ = replica.set_work_list(WorkList::All),
-            7 => _ = replica.set_work_list(WorkList::Parts(["P".into(), "new".into()].into())),
+            7 if is_odd => _ = replica.tablet().map(|it| it.set_work_list(WorkList::All)),
+            7 => _ = replica.tablet().map(|it| it.set_work_list(WorkList::Parts(["P".into(), "new".into()].into()))),
             8 => self.core.retire(&[PLANTS[1].enrolment().name().into()], true, Box::new(drop)),
             SYNC => self.core.sync(Some(SYNC_ADDRESS.into()), Box::new(drop)),
             _ => self.core.status(Box::new(drop)),
@@ -150,13 +154,13 @@ pub fn converse(input: &[u8]) -> Option<()> {
 fn peer(slot: usize, whole: bool, lacks_a_cause: bool) -> Arc<Replica> {
     let tablet = empty(&TABLETS[1]);
     let list = if whole && slot == 1 { WorkList::All } else { WorkList::Parts(PARTS.map(String::from).into()) };
-    tablet.set_work_list(list).unwrap();
+    tablet.as_tablet().set_work_list(list).unwrap();
     if lacks_a_cause {
         let lost = empty(&LOST_PLANT);
         tick(&lost, &orders()[..2], Vec::new());
         admit(&tablet, lanes(&lost)).unwrap();
     }
-    tablet.record(patches().concat().as_bytes(), Some("theirs"), NOW_MS).unwrap();
+    tablet.as_tablet().record(patches().concat().as_bytes(), Some("theirs"), NOW_MS).unwrap();
     if slot == 1 {
         return tablet;
     }

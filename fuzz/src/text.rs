@@ -5,7 +5,7 @@ use serde_json::Value;
 use std::sync::{Arc, LazyLock};
 use twinlaw_history::entry::Decimal;
 use twinlaw_history::{Basis, EntryId};
-use twinlaw_runtime::{At, FrontierFile, Replica, TickInput, WaitingOrder};
+use twinlaw_runtime::{At, FrontierFile, Replica, Roles, TickInput, WaitingOrder};
 
 /// A reading and a trail are JSON whatever they hold.
 pub fn check_output(reading: &[u8], trail: &[u8]) {
@@ -31,9 +31,9 @@ pub fn check_part(replica: &Replica, part: &str) {
 pub fn patches(input: &[u8]) -> Option<()> {
     let drafts = twinlaw_laws::parse_patches(input).ok()?;
     let tablet = tablet();
-    tablet.record(input, None, NOW_MS).ok()?;
+    tablet.as_tablet().record(input, None, NOW_MS).ok()?;
     drafts.iter().for_each(|draft| check_part(&tablet, &draft.part));
-    tablet.seal(Vec::new()).unwrap();
+    tablet.as_tablet().seal(Vec::new()).unwrap();
     Some(())
 }
 
@@ -48,7 +48,7 @@ pub fn patch_seeds() -> Vec<Vec<u8>> {
 pub fn order(input: &[u8]) -> Option<()> {
     let orders = vec![WaitingOrder::parse(input, "api").ok()?];
     let plant = plant();
-    plant.tick(TickInput { orders, now_ms: NOW_MS, ..TickInput::default() }).unwrap();
+    plant.as_plant().tick(TickInput { orders, now_ms: NOW_MS, ..TickInput::default() }).unwrap();
     check_part(&plant, "P");
     let report = plant.verify(&mut |_| {}).unwrap();
     assert!(report.is_sound(), "{report:?}");

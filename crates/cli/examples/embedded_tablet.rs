@@ -10,6 +10,7 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::folder::{DataFolder, suffix_file};
 use twinlaw_runtime::{At, Contents};
 
@@ -26,7 +27,7 @@ pub fn inspect(data: &Path, shift: &Path) -> Result<String, Box<dyn Error>> {
     });
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
     // Once this returns, the patch survives a crash or a power loss.
-    tablet.record(patch.to_string().as_bytes(), None, now_ms)?;
+    tablet.as_tablet().as_tablet().record(patch.to_string().as_bytes(), None, now_ms)?;
 
     suffix_file::write(&tablet, &Contents::Everything, &File::create(shift)?)?;
     Ok(String::from_utf8(tablet.reading(PART, &At::Latest)?)?)

@@ -14,6 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use twinlaw_archive::Archive;
 use twinlaw_history::Role;
 use twinlaw_runtime::Config;
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::folder::{DataFolder, FolderError};
 
 /// Where a plant listens for peers unless it is told, and where a second plant on the machine does.
@@ -151,7 +152,8 @@ async fn run_once(
     if replica.store().snapshot().floor().is_some() && settings.archive.is_none() {
         return Err(NodeError::NoArchive);
     }
-    let mut published = match replica.with_reserve(|| running.publish(&settings.data)) {
+    let publish = || running.publish(&settings.data);
+    let mut published = match replica.tablet().map_or_else(publish, |tablet| tablet.with_reserve(publish)) {
         // A node that cannot start cannot hand over what only it has.
         Err(FolderError::Io { cause, path }) if is_full(&cause) => {
             tracing::error!(%cause, path = %path.display(), "this file is missing until the disk has room");

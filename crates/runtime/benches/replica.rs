@@ -70,7 +70,7 @@ fn measurements(parts: &[String], rng: &mut Rng) -> Vec<u8> {
 /// A new tablet's shift on these parts, verified by the plant.
 fn shift_on(site: &Site, plant: &Replica, parts: &[String], rng: &mut Rng) -> Arc<twinlaw_store::Verified> {
     let tablet = site.tablet();
-    tablet.record(&measurements(parts, rng), None, NOW_MS).unwrap();
+    tablet.as_tablet().record(&measurements(parts, rng), None, NOW_MS).unwrap();
     offer(&tablet, plant)
 }
 
@@ -97,10 +97,14 @@ fn recording() {
     let (site, folder) = (Site::new(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
     let identity = site.identity(Role::Tablet);
     let options = Options::new(&identity, 1);
-    let tablet = Replica::open(Arc::new(RealDisk::open(folder.path()).unwrap()), identity, 1, options).unwrap();
+    let tablet =
+        twinlaw_runtime::open_replica(Arc::new(RealDisk::open(folder.path()).unwrap()), identity, 1, options).unwrap();
     let body = measurements(&(0..400).map(name).collect::<Vec<_>>(), &mut Rng::with_seed(1));
-    println!("record 50,000 patches in one call: {:.2?}", timed(|| tablet.record(&body, Some("k"), NOW_MS).unwrap()).1);
-    println!("seal them: {:.2?}", timed(|| tablet.seal(Vec::new()).unwrap()).1);
+    println!(
+        "record 50,000 patches in one call: {:.2?}",
+        timed(|| tablet.as_tablet().record(&body, Some("k"), NOW_MS).unwrap()).1
+    );
+    println!("seal them: {:.2?}", timed(|| tablet.as_tablet().seal(Vec::new()).unwrap()).1);
     for threads in [1, 16] {
         let calls = |thread| (0..300).for_each(|_| drop(record(&tablet, &[measure(&name(thread), "1.5")])));
         let ((), time) = timed(|| {
@@ -134,7 +138,7 @@ fn shift() {
         let orders = input((0..8).map(|_| order()).collect());
         let input =
             TickInput { unsettled: unsettled.iter().map(|(range, _)| range.clone()).collect(), joins, ..orders };
-        let (output, time) = timed(|| plant.tick(input).unwrap());
+        let (output, time) = timed(|| plant.as_plant().tick(input).unwrap());
         waited += gists(&output.answers).iter().filter(|gist| **gist == "waiting").count();
         times.push(time);
     }
@@ -162,7 +166,7 @@ fn busy() {
             } else {
                 TickInput { unsettled: vec![admit(&plant, suffix.clone())], ..orders }
             };
-            let time = timed(|| plant.tick(input).unwrap()).1;
+            let time = timed(|| plant.as_plant().tick(input).unwrap()).1;
             admit(&plant, suffix);
             time
         };
@@ -231,7 +235,8 @@ fn struck() {
                 Err(std::io::ErrorKind::NotFound.into())
             });
             let file = RawFile { name: "a.csv", bytes: text.as_bytes(), options: &Default::default(), beside: &alone };
-            let ids = tablet.load_file(&file, &Load { mode, ..Load::default() }, NOW_MS).unwrap().recorded.ids;
+            let ids =
+                tablet.as_tablet().load_file(&file, &Load { mode, ..Load::default() }, NOW_MS).unwrap().recorded.ids;
             send(&tablet, &plant);
             ids
         };
@@ -249,7 +254,7 @@ fn struck() {
         let plant = site.restart(plant);
         let folding = timed(|| while plant.tend_catalogue().unwrap() == Upkeep::More {}).1;
         let mut sweep = Sweep::default();
-        let sweeping = timed(|| while sweep.step(&plant).unwrap().more {}).1;
+        let sweeping = timed(|| while sweep.step(plant.as_plant()).unwrap().more {}).1;
         println!("for each {which} part: catalogue {:.2?}, sweep {:.2?}", folding / 2_000, sweeping / 2_000);
     }
 }

@@ -13,6 +13,7 @@ use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Body, Decimal, Entry, Measure, Patch, Plan, Time};
 use twinlaw_history::*;
 use twinlaw_laws::State;
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::folder::FleetFolder;
 use twinlaw_runtime::{Admit, Answer, Options, Replica, TickInput, WaitingOrder};
 use twinlaw_store::{LogPosition, MemoryDisk, NewEra, RealDisk, Source};
@@ -44,7 +45,15 @@ impl Site {
         let json = |steps| json!({"key": self.random.u64(..).to_string(), "by": "quality", "steps": steps}).to_string();
         let orders = orders.into_iter().map(json).map(|order| WaitingOrder::parse(order.as_bytes(), "api").unwrap());
         let input = TickInput { orders: orders.collect(), now_ms: NOW_MS, ..TickInput::default() };
-        assert!(self.plant.tick(input).unwrap().answers.iter().all(|answer| matches!(answer, Answer::Decided(_))));
+        assert!(
+            self.plant
+                .as_plant()
+                .tick(input)
+                .unwrap()
+                .answers
+                .iter()
+                .all(|answer| matches!(answer, Answer::Decided(_)))
+        );
     }
 
     fn seen(&self, part: &str) -> Vec<EffectId> {
@@ -131,7 +140,11 @@ fn main() {
     let tablets = (0..TABLETS).map(|number| (enrol(format!("retired-{number}"), Role::Tablet), None)).collect();
     let (options, store) = (Options::new(&plant, 1), tempfile::tempdir().unwrap());
     let disk = Arc::new(RealDisk::open(store.path()).unwrap());
-    let mut site = Site { plant: Replica::open(disk, plant.clone(), 1, options.clone()).unwrap(), tablets, random };
+    let mut site = Site {
+        plant: twinlaw_runtime::open_replica(disk, plant.clone(), 1, options.clone()).unwrap(),
+        tablets,
+        random,
+    };
     site.plant.set_ready(true);
 
     let (archive, (sender, volumes)) = (&Archive::new(vec![Arc::new(Folder::new(folder))]), mpsc::sync_channel(8));

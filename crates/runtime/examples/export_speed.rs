@@ -8,6 +8,7 @@ use std::time::Instant;
 use twinlaw_audit::Dossier;
 use twinlaw_history::entry::{Body, Decimal, Entry, Measure, Patch, Time};
 use twinlaw_history::*;
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{Admit, Answer, At, ExportRequest, Options, Replica, TickInput, WaitingOrder};
 use twinlaw_store::{MemoryDisk, Source};
 
@@ -31,7 +32,12 @@ impl Site {
         let tablets = (0..tablets).map(|number| (enrol(format!("tablet-{number}"), Role::Tablet), None)).collect();
         let options = Options::new(&plant, 1);
         let disk = Arc::new(MemoryDisk::new(1));
-        let site = Site { plant: Replica::open(disk.clone(), plant, 1, options).unwrap(), disk, tablets, random };
+        let site = Site {
+            plant: twinlaw_runtime::open_replica(disk.clone(), plant, 1, options).unwrap(),
+            disk,
+            tablets,
+            random,
+        };
         site.plant.set_ready(true);
         let line = |number| json!({"characteristic": format!("C{number}"), "lower": "10", "upper": "10.099"});
         let lines: Vec<_> = (0..CHARACTERISTICS).map(line).collect();
@@ -50,7 +56,15 @@ impl Site {
             extras: witness.map(Item::Witness).into_iter().collect(),
             ..TickInput::default()
         };
-        assert!(self.plant.tick(input).unwrap().answers.iter().all(|answer| matches!(answer, Answer::Decided(_))));
+        assert!(
+            self.plant
+                .as_plant()
+                .tick(input)
+                .unwrap()
+                .answers
+                .iter()
+                .all(|answer| matches!(answer, Answer::Decided(_)))
+        );
         while self.plant.store().needs_maintenance() {
             self.plant.store().maintain().unwrap();
         }
@@ -128,7 +142,7 @@ fn main() {
         let (reading, read_ms) = timed(|| dossier.as_exported().reading());
         let identity = plant.identity().clone();
         drop((plant, dossier));
-        let plant = Replica::open(disk, identity.clone(), 2, Options::new(&identity, 2)).unwrap();
+        let plant = twinlaw_runtime::open_replica(disk, identity.clone(), 2, Options::new(&identity, 2)).unwrap();
         plant.set_ready(true);
         let (first, first_ms) = timed(|| plant.reading(PART, &At::Latest).unwrap());
         assert!(reading == first);

@@ -12,6 +12,7 @@ use twinlaw_fleet::keys::Keys;
 use twinlaw_fleet::workload::orders::Order;
 use twinlaw_fleet::workload::{self, EPOCH_MS, Workload};
 use twinlaw_history::Role;
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{Admit, Answer, Options, Replica, TickInput, WaitingOrder};
 use twinlaw_store::{LogPosition, RealDisk, Spool, Verified};
 
@@ -39,7 +40,7 @@ impl<'a> Node<'a> {
         copy_durably(earlier, &folder.path().join("store"))?;
         let identity = Keys::new(workload).node(workload::Node::Plant(plants.start))?;
         let (disk, options) = (RealDisk::open(&folder.path().join("store"))?, Options::new(&identity, 1));
-        let replica = Replica::open(Arc::new(disk), identity, 1, options)?;
+        let replica = twinlaw_runtime::open_replica(Arc::new(disk), identity, 1, options)?;
         replica.set_ready(true);
         let probes = workload.hold_probes(0).filter(|(plant, _)| plants.contains(plant)).map(|(_, order)| order);
         let mut orders: Vec<_> = plants.clone().flat_map(|plant| workload.orders(0, plant)).chain(probes).collect();
@@ -80,7 +81,8 @@ impl<'a> Node<'a> {
     pub fn settle(&mut self, now_us: i64) {
         while let Some((.., shift)) = self.spreading.pop_front_if(|(since_us, ..)| *since_us + SPREADING_US <= now_us) {
             let joins = shift.parts().map(str::to_owned).collect();
-            self.joins.extend(self.replica.warm(&TickInput { joins, ..self.input(now_us, Vec::new()) }).joins);
+            self.joins
+                .extend(self.replica.as_plant().warm(&TickInput { joins, ..self.input(now_us, Vec::new()) }).joins);
             self.ready.append(&mut self.blocked);
         }
     }
@@ -88,7 +90,7 @@ impl<'a> Node<'a> {
     /// Returns the tick as it would be sent.
     pub fn tick(&mut self, input: TickInput) -> Result<Option<Vec<u8>>> {
         let orders = input.orders.clone();
-        let output = self.replica.tick(TickInput { joins: std::mem::take(&mut self.joins), ..input })?;
+        let output = self.replica.as_plant().tick(TickInput { joins: std::mem::take(&mut self.joins), ..input })?;
         for (order, answer) in orders.into_iter().zip(output.answers) {
             match answer {
                 Answer::Decided(_) => {}

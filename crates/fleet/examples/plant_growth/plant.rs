@@ -11,6 +11,7 @@ use twinlaw_fleet::keys::Keys;
 use twinlaw_fleet::workload::orders::{Action, Order, Step};
 use twinlaw_fleet::workload::{self, Part, Workload};
 use twinlaw_history::WriterId;
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{Answer, At, LaneAnswer, LaneRequest, WaitingOrder};
 use twinlaw_store::Verified;
 
@@ -67,7 +68,7 @@ impl<'a> Plant<'a> {
         self.timed(Work::Parse, |node| node.submit(&bodies))?;
         let orders = std::mem::take(&mut self.node.ready);
         let mut input = self.node.input(now_us, orders);
-        input.warmed = vec![self.timed(Work::Load, |node| Arc::new(node.replica.preload(&input)))];
+        input.warmed = vec![self.timed(Work::Load, |node| Arc::new(node.replica.as_plant().preload(&input)))];
         Ok(Vec::from_iter(self.timed(Work::Tick, |node| node.tick(input))?))
     }
 
@@ -100,10 +101,10 @@ impl<'a> Plant<'a> {
         let (body, node) = (self.workload.order_json(&Order { key: "wide".into(), due_us: 0, steps }), &mut self.node);
         let start_ms = cpu_ms();
         let mut input = node.input(0, vec![WaitingOrder::parse(body.as_bytes(), "owner")?]);
-        let warmed = Arc::new(node.replica.warm(&input));
+        let warmed = Arc::new(node.replica.as_plant().warm(&input));
         input.warmed = vec![warmed.clone()];
         let warm_ms = cpu_ms();
-        let answers = node.replica.tick(input)?.answers;
+        let answers = node.replica.as_plant().tick(input)?.answers;
         let tick_ms = cpu_ms();
         drop(warmed);
         let [warm, tick, free] = [warm_ms - start_ms, tick_ms - warm_ms, cpu_ms() - tick_ms];

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 use twinlaw_history::Identity;
-use twinlaw_runtime::{Channel, Config, LinkId, Network, Options, Replica, Runtime, Synced};
+use twinlaw_runtime::{Channel, Config, LinkId, Network, Options, Runtime, Synced};
 use twinlaw_store::RealDisk;
 
 #[derive(Default)]
@@ -59,7 +59,7 @@ impl Node {
         let (name, seed) = (identity.enrolment().name().to_owned(), fastrand::u64(..));
         // Cataloguing the earlier history would be counted as the cost of whichever sync was under way.
         let options = Options { catalogue_ahead: false, ..Options::new(&identity, seed) };
-        let replica = Replica::open(Arc::new(RealDisk::open(folder)?), identity, seed, options)?;
+        let replica = twinlaw_runtime::open_replica(Arc::new(RealDisk::open(folder)?), identity, seed, options)?;
         let config = Config { start_alone: true, ..Config::default() };
         let runtime = Runtime::start(Arc::new(replica), config, Arc::new(Port(name.clone(), wires.clone())));
         wires.lock().nodes.insert(name, runtime.clone());

@@ -17,6 +17,7 @@ use twinlaw_fleet::keys::Keys;
 use twinlaw_fleet::workload::{EPOCH_MS, Node, Part, Shape, Workload};
 use twinlaw_fleet::{Launch, Process, copy_durably};
 use twinlaw_history::{Item, seal_suffix};
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::folder::DataFolder;
 use twinlaw_runtime::{LaneRequest, Replica};
 use twinlaw_store::Source;
@@ -68,8 +69,8 @@ fn prepare(workload: &Workload, plant: &Replica, tablet: &Replica, number: u32) 
         serde_json::to_writer(&mut lines, &patch)?;
         lines.push(b'\n');
     }
-    tablet.record(&lines, None, EPOCH_MS)?;
-    Ok(tablet.seal(Vec::new()).map(drop)?)
+    tablet.as_tablet().record(&lines, None, EPOCH_MS)?;
+    Ok(tablet.as_tablet().seal(Vec::new()).map(drop)?)
 }
 
 fn make(workload: &Workload, args: &Args, tablets: &[u32], data: &Path) -> Result<()> {

@@ -209,6 +209,7 @@ impl Waiting {
 mod tests {
     use super::*;
     use twinlaw_history::{Identity, Role, SecretKey};
+    use twinlaw_runtime::Roles;
     use twinlaw_runtime::{Options, TickInput, WaitingOrder};
     use twinlaw_store::MemoryDisk;
 
@@ -217,11 +218,11 @@ mod tests {
         let root = Identity::found(SecretKey::from_seed([0; 32]));
         let identity = root.enrol_with_secret(SecretKey::from_seed([1; 32]), "lyon", Role::Plant).unwrap();
         let options = Options::new(&identity, 1);
-        let plant = Replica::open(Arc::new(MemoryDisk::new(1)), identity, 1, options).unwrap();
+        let plant = twinlaw_runtime::open_replica(Arc::new(MemoryDisk::new(1)), identity, 1, options).unwrap();
         plant.set_ready(true);
         let hold = br#"{"key":"k","by":"q","steps":[{"kind":"hold","part":"P","ref":"H","text":""}]}"#;
         let input = TickInput { orders: vec![WaitingOrder::parse(hold, "owner").unwrap()], ..TickInput::default() };
-        let tick = Readable::Suffixes(vec![plant.tick(input).unwrap().tick.unwrap().suffix]);
+        let tick = Readable::Suffixes(vec![plant.as_plant().tick(input).unwrap().tick.unwrap().suffix]);
 
         let news = Mutex::new(News::default());
         let concerned = || [&tick, &Readable::Anything].map(|readable| news.lock().note(readable));

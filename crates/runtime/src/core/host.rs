@@ -1,26 +1,21 @@
 //! The replica, as the exchange sees it.
 
-use crate::replica::Windows;
-use crate::{Code, Error, IncomingLanes, Replica};
+use crate::{IncomingLanes, Replica, Roles, Tablet};
 use bytes::Bytes;
 use std::sync::Arc;
 use twinlaw_exchange::{
-    Admit, Answer, Commit, Deferral, Delay, Given, Incoming, Introduced, Kept, LaneRequest, Problem, Step, WorkList,
+    Admit, Answer, Commit, Deferral, Given, Incoming, Introduced, Kept, LaneRequest, Problem, Step, WorkList,
 };
 use twinlaw_history::{ChainFrontier, EntryId, Hash, Identity, Position, Witness, WriterId};
+use twinlaw_replica::replica::Windows;
 use twinlaw_store::{Disk, RunPlace, Snapshot, Spool, Store, Verified};
 
 pub(super) struct Host(pub Arc<Replica>);
 
-impl From<Error> for Deferral {
-    fn from(error: Error) -> Deferral {
-        let delay = match error.kind() {
-            Code::DiskFull => Delay::DiskFull,
-            Code::Storage => Delay::DiskFailed,
-            Code::ArchiveStalled if error.unfetched().is_some() || error.is_below_floor() => Delay::Archive,
-            _ => Delay::Other,
-        };
-        Deferral { delay, reason: error.to_string() }
+impl Host {
+    /// None at a plant, which follows everything, has no journal, and has the pack of each run.
+    fn tablet(&self) -> Option<&Tablet> {
+        self.0.tablet()
     }
 }
 
@@ -89,55 +84,56 @@ impl twinlaw_exchange::Host for Host {
     }
 
     fn work_list(&self) -> Arc<WorkList> {
-        self.0.followed()
+        self.tablet().map_or_else(|| self.0.work_list(), Tablet::followed)
     }
 
     fn has_list_grown(&self) -> bool {
-        self.0.joined().is_some()
+        self.tablet().is_some_and(|tablet| tablet.joined().is_some())
     }
 
     fn list_before_growth(&self) -> Option<WorkList> {
-        self.0.list_before_growth()
+        self.tablet()?.list_before_growth()
     }
 
     fn on_list_fetched(&self, list: &Arc<WorkList>) -> bool {
-        self.0.on_list_fetched(list)
+        self.tablet().is_some_and(|tablet| tablet.on_list_fetched(list))
     }
 
     fn on_served_by_plant(&self, lanes: &Arc<WorkList>) -> bool {
-        self.0.on_served_by_plant(lanes)
+        self.tablet().is_some_and(|tablet| tablet.on_served_by_plant(lanes))
     }
 
     fn on_rest_fetched(&self, list: &Arc<WorkList>, rest: &WorkList) -> bool {
-        self.0.on_rest_fetched(list, rest)
+        self.tablet().is_some_and(|tablet| tablet.on_rest_fetched(list, rest))
     }
 
     fn past(&self) -> Option<twinlaw_exchange::Past> {
-        self.0.past()
+        self.tablet()?.past()
     }
 
     fn on_past_regained(&self, wall_ms: i64) -> Result<bool, Deferral> {
-        Ok(self.0.withdraw_flags_of_regained_loads(wall_ms)?)
+        Ok(self.tablet().map_or(Ok(false), |tablet| tablet.withdraw_flags_of_regained_loads(wall_ms))?)
     }
 
     fn bears_on_loads(&self, run: &twinlaw_history::Run) -> bool {
-        crate::tablet::bears_on_loads(run)
+        twinlaw_merge::bears_on_loads(run)
     }
 
     fn may_withhold(&self) -> bool {
         match *self.0.work_list() {
-            WorkList::All => self.0.tablet.is_some() && !self.0.is_known_to_have_all_packs(),
+            WorkList::All => self.tablet().is_some_and(|tablet| !tablet.is_known_to_have_all_packs()),
             WorkList::Parts(_) => self.0.store().snapshot().succeeded_at().is_some(),
         }
     }
 
     fn require_all_shown(&self) -> Result<(), Deferral> {
+        let Some(tablet) = self.tablet() else { return Ok(()) };
         // A part that has joined a list during the sync may still wait.
-        Ok(if *self.0.work_list() == WorkList::All { self.0.require_all_shown() } else { self.0.require_none_gone() }?)
+        Ok(if *self.0.work_list() == WorkList::All { tablet.require_all_shown() } else { tablet.require_none_gone() }?)
     }
 
     fn save_list_fetched(&self) {
-        self.0.save_joined();
+        self.tablet().inspect(|tablet| tablet.save_joined());
     }
 
     fn wanted(&self, snapshot: &Snapshot, lane: &LaneRequest) -> Result<Vec<RunPlace>, Deferral> {
@@ -170,7 +166,7 @@ impl twinlaw_exchange::Host for Host {
         lanes: &[LaneRequest],
         introduced: &mut Introduced,
     ) -> Result<(Spool, Vec<String>), Deferral> {
-        self.0.end_open_shift(snapshot)?;
+        self.tablet().map_or(Ok(()), |tablet| tablet.end_open_shift(snapshot))?;
         let excerpt = self.0.causes(snapshot, lanes, introduced)?;
         Ok((excerpt.spool, excerpt.unproven))
     }
@@ -183,7 +179,7 @@ impl twinlaw_exchange::Host for Host {
         rest: Vec<twinlaw_history::compact::Proven>,
     ) -> Result<Option<Box<dyn Answer>>, Deferral> {
         self.0.require_no_doubt_of(&snapshot, lanes.iter().map(|lane| lane.part.as_str()))?;
-        self.0.end_open_shift(&snapshot)?;
+        self.tablet().map_or(Ok(()), |tablet| tablet.end_open_shift(&snapshot))?;
         Ok(Windows::new(snapshot, lanes, kept, rest)?.map(|answer| Box::new(At(self.0.clone(), answer)) as _))
     }
 
@@ -200,24 +196,29 @@ impl twinlaw_exchange::Host for Host {
     }
 
     fn loose_heads(&self, earlier: &Snapshot) -> Result<Vec<(String, Vec<Position>)>, Deferral> {
-        let lanes = self.0.loose_heads_since(earlier)?;
+        let Some(tablet) = self.tablet() else { return Ok(Vec::new()) };
+        let lanes = tablet.loose_heads_since(earlier)?;
         Ok(lanes.into_iter().map(|(part, heads)| (part, heads.positions().to_vec())).collect())
     }
 
     fn is_seal_pressing(&self) -> bool {
-        self.0.is_seal_pressing()
+        self.tablet().is_some_and(Tablet::is_seal_pressing)
     }
 
     fn needs_seal(&self) -> bool {
-        self.0.needs_seal()
+        self.tablet().is_some_and(Tablet::needs_seal)
     }
 
     fn seal(&self, witnesses: Vec<Witness>) -> Result<(), Deferral> {
-        self.0.seal(witnesses).map_err(Deferral::from).map(drop)
+        self.0
+            .tablet_or("a plant seals its ticks as it commits them")?
+            .seal(witnesses)
+            .map_err(Deferral::from)
+            .map(drop)
     }
 
     fn set_connected(&self, connected: bool) {
-        self.0.set_connected(connected);
+        self.tablet().inspect(|tablet| tablet.set_connected(connected));
     }
 
     fn set_memo(&self, key: &[u8], value: &[u8]) -> Result<(), Deferral> {
@@ -225,7 +226,7 @@ impl twinlaw_exchange::Host for Host {
     }
 
     fn date_orders(&self, orders: &[(EntryId, Given)]) -> Result<(), Deferral> {
-        self.0.date_orders(orders).map_err(Deferral::from)
+        self.0.tablet_or("only a tablet is told the ages of orders")?.date_orders(orders).map_err(Deferral::from)
     }
 
     fn note(&self, key: &str) -> Option<Bytes> {

@@ -2,52 +2,26 @@
 //!
 //! [`Runtime`](crate::Runtime) drives it on threads, and the simulator drives the same code in virtual time.
 
-mod adopt;
-mod blocked;
-mod budget;
-mod cold;
-mod eras;
-mod founding;
 mod host;
-mod keepers;
-mod plant;
-mod queue;
-mod releases;
-mod rest;
-mod retiring;
-mod revoked;
-mod start;
+mod plant_calls;
 mod status;
-mod strangers;
 mod suffix_file;
-mod sweeping;
-mod under_way;
 
-pub use adopt::Adoption;
-pub use budget::BudgetStatus;
-pub use eras::ArchiveStatus;
-pub use founding::Founded;
-pub use keepers::fold_site_name;
-pub use plant::OrderAnswer;
-pub use releases::RepeatHearing;
+pub(crate) use plant_calls::NO_ORDERS;
 pub use status::{Fork, Recovery, Status};
-pub use suffix_file::{Clocks, Contents};
+pub use suffix_file::{Clocks, Contents, clocks_of_news, write_suffix};
 
-use crate::{Code, Error, Replica, Result, WaitingOrder};
-use std::collections::VecDeque;
+use crate::{Code, Error, Replica, Reply};
 use std::sync::Arc;
+use twinlaw_archive::{Cold, Pins};
 use twinlaw_exchange::{
-    self as exchange, Class, Command, Deferral, Delay, Exchange, Imported, Job, Notice, Now, Problem, SyncCall,
-    SyncWith, Synced,
+    self as exchange, Deferral, Delay, Exchange, Imported, Job, Now, Patience, Problem, SyncCall, SyncWith, Synced,
 };
-use twinlaw_history::{PhotoId, Role};
-use twinlaw_store::{Spool, Verified};
-
-/// In a flood of shifts, a long merge of the index rests this long after each step. It would otherwise get as much time as verifying does.
-const FLOODED_MERGE_REST_MS: u64 = 15_000;
-
-/// Answers one call, once.
-pub type Reply<T> = Box<dyn FnOnce(Result<T>) + Send>;
+use twinlaw_history::PhotoId;
+use twinlaw_merge::TabletCore;
+use twinlaw_ordered::{PlantConfig, PlantCore};
+use twinlaw_replica::{Chores, Machine, Shared};
+use twinlaw_store::Spool;
 
 #[derive(Debug, Clone, Default)]
 pub struct Config {
@@ -70,144 +44,114 @@ pub struct Config {
     pub warming_bytes: usize,
 }
 
-pub enum Output {
-    Network(Command),
-    Job(Job<Core>),
-    Committed(Readable),
+pub type Output = twinlaw_replica::Output<Core>;
+
+pub enum Core {
+    Plant(Box<PlantCore>),
+    Tablet(Box<TabletCore>),
 }
 
-/// What has just become readable.
-pub enum Readable {
-    Suffixes(Vec<Arc<Verified>>),
-    /// It may be in any part.
-    Anything,
-}
-
-pub struct Core {
-    replica: Arc<Replica>,
-    config: Config,
-    exchange: Exchange,
-    plant: plant::Plant,
-    /// None with no archive.
-    eras: Option<Box<eras::Eras>>,
-    hearsay: eras::Hearsay,
-    handings_on: revoked::HandingsOn,
-    cold: cold::Awaited,
-    budget: budget::Budget,
-    /// When a plant became ready, and the size of its log then.
-    ready_at: Option<(u64, u64)>,
-    now: Now,
-    clock: releases::Clock,
-    out: VecDeque<Output>,
-    /// For the store's short steps of upkeep and for its long merges. None while one is running.
-    upkeep_due_ms: [Option<u64>; 2],
-    rested_ms: u64,
-}
-
-impl From<Problem> for Error {
-    fn from(problem: Problem) -> Error {
-        let code = match problem {
-            Problem::Deferred(_) => Code::Deferred,
-            Problem::Refused(_) => Code::Refused,
-            Problem::Unreachable(_) => Code::Unreachable,
-        };
-        Error::new(code, problem.to_string())
-    }
+/// Evaluates the same expression for either role's state machine.
+macro_rules! in_either_role {
+    ($core:expr, |$role:ident| $call:expr) => {
+        match $core {
+            Core::Plant($role) => $call,
+            Core::Tablet($role) => $call,
+        }
+    };
 }
 
 fn relay<T: 'static>(reply: Reply<T>) -> exchange::Reply<T> {
     Box::new(move |result| reply(result.map_err(Error::from)))
 }
 
+/// A role's output as the core's. `role` finds that role in the core when a job ends.
+fn of_core<M: 'static>(output: twinlaw_replica::Output<M>, role: fn(&mut Core) -> Option<&mut M>) -> Output {
+    use twinlaw_replica::Output::{Committed, Job as Work, Network};
+    match output {
+        Network(command) => Network(command),
+        Committed(readable) => Committed(readable),
+        Work(Job { class, run }) => {
+            Work(Job::new(class, run, move |core, done| done(role(core).expect("a node's role never changes"))))
+        }
+    }
+}
+
 impl Core {
     /// `seed` must be fresh at each start.
     pub fn new(replica: Arc<Replica>, config: Config, seed: u64, now: Now) -> Core {
+        let Config {
+            peers,
+            keepers,
+            site,
+            start_alone,
+            advertise,
+            tuning,
+            archiving,
+            disk_budget_bytes,
+            warming_bytes,
+        } = config;
         replica.keep_commits();
         let peers = exchange::Config {
-            warming_bytes: config.warming_bytes,
-            peers: config.peers.clone(),
-            advertise: config.advertise.clone(),
-            site: config.site.clone(),
-            tuning: config.tuning,
+            warming_bytes,
+            peers,
+            advertise,
+            site: site.clone(),
+            tuning,
             provenance: replica.provenance(),
-            start_alone: config.start_alone,
+            start_alone,
         };
         let exchange = Exchange::new(Arc::new(host::Host(replica.clone())), peers, seed, now);
-        let plant = plant::Plant::new(now);
-        let clock = releases::Clock::Told(Arc::new(now.steady_ms.into()));
-        Core {
-            eras: eras::Eras::new(&replica, config.archiving, seed, now.steady_ms),
-            handings_on: Vec::new(),
-            hearsay: eras::Hearsay::new(&replica),
-            replica,
-            config,
-            exchange,
-            plant,
-            ready_at: None,
-            cold: Default::default(),
-            budget: Default::default(),
-            now,
-            clock,
-            out: VecDeque::new(),
-            upkeep_due_ms: [Some(0); 2],
-            rested_ms: 0,
+        if let Some(tablet) = Shared::new(&replica) {
+            return Core::Tablet(
+                TabletCore::new(tablet, exchange, Chores::new(&tuning), disk_budget_bytes, now).into(),
+            );
         }
+        let plant = Shared::new(&replica).expect("a replica is a plant's or a tablet's");
+        let config = PlantConfig { keepers, site, start_alone, tuning, archiving };
+        Core::Plant(PlantCore::new(plant, exchange, config, seed, now).into())
     }
 
     pub fn replica(&self) -> &Arc<Replica> {
-        &self.replica
+        in_either_role!(self, |role| role.replica())
     }
 
     /// For the events of links: `link_up`, `received` and `link_down`.
     pub fn exchange(&mut self) -> &mut Exchange {
-        &mut self.exchange
+        in_either_role!(self, |role| role.exchange())
+    }
+
+    /// None at a tablet.
+    pub fn plant(&mut self) -> Option<&mut PlantCore> {
+        if let Core::Plant(plant) = self { Some(plant) } else { None }
+    }
+
+    /// For a caller that knows the role. It panics at a tablet.
+    #[track_caller]
+    pub fn as_plant(&self) -> &PlantCore {
+        let Core::Plant(plant) = self else { panic!("the caller knows the role") };
+        plant
+    }
+
+    fn tablet(&mut self) -> Option<&mut TabletCore> {
+        if let Core::Tablet(tablet) = self { Some(tablet) } else { None }
     }
 
     /// Call this before each batch of other calls.
     pub fn set_time(&mut self, now: Now) {
-        self.allow_for_pause(now.steady_ms.saturating_sub(self.now.steady_ms));
-        self.now = now;
-        self.clock.tell(now.steady_ms);
-        self.exchange.set_time(now);
-    }
-
-    /// Lets jobs read the real steady clock, which stood at 0 at `zero`.
-    pub fn set_clock(&mut self, zero: std::time::Instant) {
-        self.clock = releases::Clock::Since(zero);
-    }
-
-    /// Submits an order to a plant.
-    pub fn order(&mut self, order: WaitingOrder, reply: Reply<OrderAnswer>) {
-        let checked = self.check_ready_plant("orders").and_then(|()| self.replica.check_order(&order));
-        match checked.and_then(|()| self.check_room(&order)) {
-            Ok(()) => {
-                self.eras.iter_mut().for_each(|eras| eras.on_order());
-                self.fetch_for_order(&order);
-                match order.needs_touch() {
-                    true => self.submit_release(order, reply),
-                    false => self.plant.queue.submit(order, Some(reply), self.now.steady_ms),
-                }
-            }
-            Err(error) => match error.unfetched() {
-                Some(cold) => self.fetch_then(cold.clone(), exchange::Patience::Long, |core, pins| match pins {
-                    Ok(_) => core.order(order, reply),
-                    Err(error) => reply(Err(error)),
-                }),
-                None => reply(Err(error)),
-            },
-        }
+        in_either_role!(self, |role| role.set_time(now));
     }
 
     /// One exchange with one node, both ways and to its end.
     pub fn sync(&mut self, peer: impl Into<SyncCall>, reply: Reply<Synced>) {
         let peer = peer.into();
-        if matches!(peer.with(), SyncWith::Any) && !self.exchange.has_peers() {
+        if matches!(peer.with(), SyncWith::Any) && !self.exchange().has_peers() {
             return reply(Err(Error::new(
                 Code::BadInput,
                 "no peer was named, and this node has no --peer and knows no plant",
             )));
         }
-        self.exchange.sync(peer, relay(reply));
+        self.exchange().sync(peer, relay(reply));
     }
 
     /// Admits a suffix from a file.
@@ -218,136 +162,52 @@ impl Core {
             Problem::Deferred(Deferral { delay: Delay::DiskFailed, reason }) => Error::new(Code::Storage, reason),
             problem => problem.into(),
         };
-        self.exchange.import(suffix, Box::new(move |imported| reply(imported.map_err(own))));
+        self.exchange().import(suffix, Box::new(move |imported| reply(imported.map_err(own))));
     }
 
     pub fn note_clocks(&mut self, Clocks { shown_ms, lags }: Clocks, reply: Reply<()>) {
-        self.exchange.note_lags(shown_ms, lags, relay(reply));
+        self.exchange().note_lags(shown_ms, lags, relay(reply));
     }
 
     /// Asks a connected peer for a photo. The reply does not say that the peer had it.
     pub fn fetch_photo(&mut self, id: PhotoId, reply: Reply<()>) {
-        self.exchange.fetch_photo(id, relay(reply));
+        self.exchange().fetch_photo(id, relay(reply));
     }
 
-    /// A plant that is catching up may not know of every other.
-    pub fn roll_call(&mut self, reply: Reply<exchange::RollCall>) {
-        match self.check_ready_plant("roll call") {
-            Ok(()) => self.exchange.roll_call(relay(reply)),
-            Err(error) => reply(Err(error)),
-        }
-    }
-
-    fn check_ready_plant(&self, what: &str) -> Result<()> {
-        if self.replica.role() != Role::Plant {
-            return Err(Error::new(Code::WrongRole, format!("a tablet takes no {what}: send it to a plant")));
-        }
-        self.replica.require_ready()
+    /// Fetches what a read has found [cold](Error::unfetched). The read should keep the pins through all its later tries.
+    pub fn fetch(&mut self, cold: Cold, reply: Reply<Pins>) {
+        self.exchange().fetch_cold(cold, Patience::Long, |_, fetched| reply(fetched.map_err(Error::archive_stalled)));
     }
 
     /// Acts on all that happened since the last call. Call it after each batch of other calls, after recording patches
     /// or changing the work list, and at [`Core::wake_ms`].
     pub fn advance(&mut self) {
-        self.exchange.advance();
-        self.take_from_exchange();
-        if self.replica.role() == Role::Plant {
-            self.replica
-                .set_unsaved_history(self.exchange.unsaved_history().cloned(), self.exchange.lags_for_its_disk());
-            self.answer_foundings();
-            self.answer_retirements();
-            self.answer_censuses();
-            self.answer_handings_on();
-            self.advance_eras();
-            self.advance_start();
-            self.adopt_orphans();
-            self.advance_cold();
-            self.advance_plant();
-            self.take_from_exchange();
-        } else {
-            self.advance_budget();
-        }
-        self.advance_upkeep();
-        self.advance_rest();
-        self.listen_for_recalls();
+        in_either_role!(self, |role| role.advance());
     }
 
     /// When to call [`Core::advance`] if nothing else happens.
     pub fn wake_ms(&self) -> u64 {
-        let sweep_ms =
-            self.plant.sweeping.wake_ms().filter(|_| self.replica.role() == Role::Plant && self.replica.is_ready());
-        let eras_ms = self.eras.as_ref().map(|eras| eras.wake_ms());
-        [self.plant.wake_ms(), sweep_ms, eras_ms, self.chores_wake_ms()]
-            .into_iter()
-            .flatten()
-            .fold(self.exchange.wake_ms(), u64::min)
+        in_either_role!(self, |role| role.wake_ms())
     }
 
     pub fn poll(&mut self) -> Option<Output> {
-        self.out.pop_front()
-    }
-
-    fn take_from_exchange(&mut self) {
-        let mut committed = Vec::new();
-        while let Some(output) = self.exchange.poll() {
-            match output {
-                exchange::Output::Network(command) => self.out.push_back(Output::Network(command)),
-                exchange::Output::Job(Job { class, run }) => {
-                    self.out
-                        .push_back(Output::Job(Job::new(class, run, |core: &mut Core, done| done(&mut core.exchange))));
-                }
-                exchange::Output::Notice(notice) => {
-                    if let Notice::Committed(commit) = &notice {
-                        committed.push(commit.suffix.clone());
-                    }
-                    if self.replica.role() == Role::Plant {
-                        self.on_notice(notice);
-                    } else if let Notice::Assured(things) = notice {
-                        self.budget.assured.extend(things);
-                    }
-                }
-            }
-        }
-        if !committed.is_empty() {
-            self.out.push_back(Output::Committed(Readable::Suffixes(committed)));
+        match self {
+            Core::Plant(plant) => plant.outputs().pop_front().map(|output| of_core(output, Core::plant)),
+            Core::Tablet(tablet) => tablet.outputs().pop_front().map(|output| of_core(output, Core::tablet)),
         }
     }
 
-    /// Commits wait for upkeep once it is far behind. So a long merge has a job of its own, and holds up no other step.
-    fn advance_upkeep(&mut self) {
-        let store = self.replica.store();
-        let is_long = store.is_merging_long();
-        let due = |due_ms: &mut u64| *due_ms <= self.now.steady_ms && store.needs_maintenance();
-        if self.upkeep_due_ms[usize::from(is_long)].take_if(due).is_none() {
-            return;
-        }
-        self.job(
-            if is_long { Class::Upkeep } else { Class::Commit },
-            move |replica| {
-                let store = replica.store();
-                if is_long { store.merge_at_leisure() } else { store.maintain() }?;
-                // The thread that makes these at a start may get no time on a busy plant.
-                if replica.role() == Role::Plant { store.snapshot().filter_order_keys() } else { Ok(()) }
-            },
-            move |core, result| {
-                let rest_ms = result.map_or_else(
-                    |error| {
-                        tracing::warn!(%error, "the store's upkeep failed");
-                        core.config.tuning.upkeep_retry_ms
-                    },
-                    |()| if is_long && core.exchange.is_pressed() { FLOODED_MERGE_REST_MS } else { 0 },
-                );
-                core.upkeep_due_ms[usize::from(is_long)] = Some(core.now.steady_ms + rest_ms);
-            },
-        );
-    }
-
-    fn job<R: Send + 'static>(
+    /// Adds a job whose end needs nothing of the core.
+    fn lone_job<R: Send + 'static>(
         &mut self,
-        class: Class,
+        class: exchange::Class,
         work: impl FnOnce(&Replica) -> R + Send + 'static,
-        then: impl FnOnce(&mut Core, R) + Send + 'static,
+        then: impl FnOnce(R) + Send + 'static,
     ) {
-        let replica = self.replica.clone();
-        self.out.push_back(Output::Job(Job::new(class, move || work(&replica), then)));
+        let replica = self.replica().clone();
+        let work = move || work(&replica);
+        in_either_role!(self, |role| {
+            role.outputs().push_back(twinlaw_replica::Output::Job(Job::new(class, work, |_, result| then(result))));
+        });
     }
 }

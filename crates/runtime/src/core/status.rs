@@ -1,13 +1,14 @@
 //! What a node says of itself.
 
-use super::{Core, Reply};
-use crate::replica::describe_loss;
-use crate::replica::room::days_left;
-use crate::{Replica, Result};
+use super::Core;
+use crate::{ArchiveStatus, BudgetStatus, InRole, Replica, Reply, Result, Tablet};
 use serde::Serialize;
 use std::collections::BTreeSet;
 use twinlaw_exchange::{self as exchange, Class};
 use twinlaw_history::{FleetId, Hash, Role, Tip, WriterId};
+use twinlaw_ordered::PlantCore;
+use twinlaw_replica::replica::describe_loss;
+use twinlaw_replica::replica::room::days_left;
 use twinlaw_store::{Loss, Snapshot};
 
 #[derive(Debug, Clone, Serialize)]
@@ -46,11 +47,11 @@ pub struct Status {
     /// Why the disk keeps this node from saving history, if it does.
     pub disk_problem: Option<String>,
     /// None unless this is a plant with an archive.
-    pub archive: Option<super::ArchiveStatus>,
+    pub archive: Option<ArchiveStatus>,
     /// At a plant with no archive, why those of the other plants may have history that it lacks.
     pub unasked_archives: Option<String>,
     /// None at a plant.
-    pub budget: Option<super::BudgetStatus>,
+    pub budget: Option<BudgetStatus>,
     /// A tablet's entries and photos that no plant is known to have saved.
     pub unsent: u64,
     pub keepers: Vec<String>,
@@ -89,7 +90,7 @@ impl Recovery {
             torn_bytes: replica.store().recovery().torn_bytes,
             cut_at: others.iter().find(|loss| loss.place() == "log").map(Loss::position),
             repaired_bits: replica.store().repaired_bits(),
-            journal: replica.journal_losses()?,
+            journal: Tablet::of(replica).map_or(Ok(Vec::new()), Tablet::journal_losses)?,
             losses: others.iter().map(describe_loss).chain(replica.want_of_room()).collect(),
         })
     }
@@ -109,8 +110,10 @@ fn name(snapshot: &Snapshot, writer: WriterId) -> String {
 
 impl Core {
     pub fn status(&mut self, reply: Reply<Status>) {
-        let out_of_touch_with = self.out_of_touch_with();
-        let (snapshot, enrolment) = (self.replica.store().snapshot(), self.replica.identity().enrolment());
+        let plant = self.plant().map(PlantCore::status).unwrap_or_default();
+        let (replica, budget) = (self.replica().clone(), self.tablet().map(|tablet| tablet.budget_status()));
+        let exchange = self.exchange();
+        let (snapshot, enrolment) = (replica.store().snapshot(), replica.identity().enrolment());
         let is_plant = enrolment.role() == Role::Plant;
         let mut status = Status {
             name: enrolment.name().to_owned(),
@@ -118,16 +121,16 @@ impl Core {
             version: env!("CARGO_PKG_VERSION"),
             fleet: enrolment.fleet(),
             writer: enrolment.id(),
-            ready: self.replica.is_ready(),
-            waiting_for: self.replica.waiting_for(),
-            start_alone: self.config.start_alone,
-            releases_stopped: self.releases_stopped(),
-            finalised: self.replica.store().snapshot().is_finalised(),
-            out_of_touch_with,
-            counts: self.exchange.counts(),
-            counted_plants: self.plants_for_releases(),
-            counting_problem: self.exchange.counting_trouble(),
-            joining_awaits: self.exchange.awaited_to_count(),
+            ready: replica.is_ready(),
+            waiting_for: replica.waiting_for(),
+            start_alone: plant.start_alone,
+            releases_stopped: replica.releases_stopped(),
+            finalised: replica.store().snapshot().is_finalised(),
+            out_of_touch_with: plant.out_of_touch_with,
+            counts: exchange.counts(),
+            counted_plants: plant.counted_plants,
+            counting_problem: exchange.counting_trouble(),
+            joining_awaits: exchange.awaited_to_count(),
             entries: 0,
             history_hash: Hash::default(),
             log_bytes: snapshot.log_bytes(),
@@ -135,21 +138,21 @@ impl Core {
             disk_free_bytes: None,
             disk_days_left: None,
             disk_problem: None,
-            archive: self.archive_status(),
-            unasked_archives: self.unasked_archives(),
-            budget: self.budget_status(),
+            archive: plant.archive,
+            unasked_archives: plant.unasked_archives,
+            budget,
             unsent: 0,
-            keepers: snapshot.keepers(enrolment.id()).into_iter().flatten().map(|id| self.plant_name(*id)).collect(),
-            site: self.site_name(),
-            orders_waiting: self.plant.unanswered(),
+            keepers: plant.keepers,
+            site: plant.site,
+            orders_waiting: plant.orders_waiting,
             forks: Vec::new(),
             photos_missing: 0,
-            damage: self.replica.store().damage().iter().map(ToString::to_string).collect(),
+            damage: replica.store().damage().iter().map(ToString::to_string).collect(),
             recovery: Recovery::default(),
-            exchange: self.exchange.status(),
+            exchange: exchange.status(),
         };
-        let (now_ms, started_ms) = self.exchange.wall_times_ms();
-        let grown = self.ready_at.map(|(ms, bytes)| (status.log_bytes.saturating_sub(bytes), self.now.steady_ms - ms));
+        let (now_ms, started_ms) = exchange.wall_times_ms();
+        let grown = plant.grown;
         let complete = move |replica: &Replica| {
             (status.entries, status.history_hash) = replica.entries_and_hash()?;
             status.disk_problem = replica.disk_problem();
@@ -161,10 +164,9 @@ impl Core {
             status.disk_free_bytes = replica.store().disk_free_bytes();
             status.disk_days_left =
                 status.disk_free_bytes.zip(grown).and_then(|(free, (bytes, ms))| days_left(free, bytes, ms));
-            status.unsent = replica.unsent(&status.exchange.delivered)?;
-            if !is_plant {
-                let since_ms =
-                    (status.unsent > 0).then(|| replica.unsent_since_ms(status.unsent).unwrap_or(started_ms));
+            if let Some(tablet) = Tablet::of(replica) {
+                status.unsent = tablet.unsent(&status.exchange.delivered)?;
+                let since_ms = (status.unsent > 0).then(|| tablet.unsent_since_ms(status.unsent).unwrap_or(started_ms));
                 let plants = status.exchange.peers.iter_mut().filter(|peer| peer.role != Some(Role::Tablet));
                 plants.for_each(|peer| peer.set_behind(since_ms, Some(status.unsent), now_ms));
             }
@@ -175,6 +177,6 @@ impl Core {
             Ok(status)
         };
         // A tablet's history hash may have to load lanes. A plant's is at hand, and must come also under load.
-        self.job(if is_plant { Class::Urgent } else { Class::Heavy }, complete, |_, status| reply(status));
+        self.lone_job(if is_plant { Class::Urgent } else { Class::Heavy }, complete, reply);
     }
 }

@@ -35,7 +35,7 @@ impl Cataloguer {
         let pauses = is_paused.clone();
         let thread = pool::spawn("catalogue", move || {
             super::Slice::Long.take();
-            pool::lower_priority(NICENESS);
+            twinlaw_replica::lower_priority(NICENESS);
             let entries = || replica.store().snapshot().entries();
             let (mut watched, mut last_rate, mut rest) = ((Instant::now(), entries()), 0.0_f64, PERIOD);
             while stopped.recv_timeout(rest) == Err(RecvTimeoutError::Timeout) {

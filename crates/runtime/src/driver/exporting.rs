@@ -1,10 +1,9 @@
 //! An export at a running node. A plant first writes what it owes the export's parts.
 
 use super::Runtime;
-use crate::{ExportRequest, Result};
+use crate::{ExportRequest, Result, Roles};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
-use twinlaw_history::Role;
 
 /// How long an export waits for those orders.
 const WRITING_TIME_MAX: Duration = Duration::from_secs(5);
@@ -17,14 +16,15 @@ impl Runtime {
         // The orders that are still queued are dropped with it.
         let (replica, client, mut began) = (self.replica(), Arc::new(()), None);
         loop {
-            let mut unwritten = match replica.export_unless_owed(request)? {
+            let unwritten = match replica.export_unless_owed(request)? {
                 Ok(file) => return Ok(file),
                 Err(unwritten) => unwritten,
             };
             let deadline = *began.get_or_insert_with(Instant::now) + WRITING_TIME_MAX;
-            for orders in std::mem::take(&mut unwritten.orders).chunks(QUEUED_ORDERS_MAX) {
+            let Some(plant) = replica.plant() else { return Err(unwritten.into()) };
+            for orders in plant.orders_for(&unwritten)?.chunks(QUEUED_ORDERS_MAX) {
                 let (sender, answers) = mpsc::channel();
-                for order in orders.iter().filter(|_| replica.role() == Role::Plant) {
+                for order in orders {
                     let (order, sender) = (order.clone().for_client(&client), sender.clone());
                     let reply = Box::new(move |answer: Result<_>| _ = sender.send(answer.is_ok()));
                     self.call(move |core| core.write_owed(order, reply));

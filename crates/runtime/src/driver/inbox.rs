@@ -2,7 +2,7 @@
 //! tick are left here until it wakes for something else.
 
 use crate::WaitingOrder;
-use crate::core::{OrderAnswer, Reply};
+use crate::{OrderAnswer, Reply};
 use parking_lot::Mutex;
 
 type Posted = (WaitingOrder, Reply<OrderAnswer>);

@@ -7,12 +7,14 @@ mod inbox;
 mod inputs;
 mod load;
 mod observers;
-pub(crate) mod pool;
+mod pool;
 mod priority;
 mod workers;
 
-use crate::core::{Adoption, Config, Core, OrderAnswer, Output, Readable, Reply, Status};
-use crate::{Code, Error, Recorded, Replica, Result, WaitingOrder};
+use crate::core::{Config, Core, NO_ORDERS, Output, Status};
+use crate::{
+    Adoption, Code, Error, OrderAnswer, Readable, Recorded, Replica, Reply, Result, Roles, Slice, WaitingOrder,
+};
 use bytes::Bytes;
 use cataloguer::Cataloguer;
 use inputs::{Input, Inputs};
@@ -30,7 +32,6 @@ use twinlaw_store::Spool;
 use workers::Workers;
 
 pub use fuse::{Blown, Fuse};
-pub use priority::Slice;
 
 /// Inputs that are handled before the core acts on them, so that a flood cannot put off a tick.
 const BATCH_INPUTS: usize = 256;
@@ -40,6 +41,11 @@ const STUCK_TIME: Duration = Duration::from_secs(5);
 
 /// A read waits no longer than this for its turn, since the one before it may be a long one.
 const READ_TURN_TIME: Duration = Duration::from_millis(25);
+
+/// What a plant answers to a tablet's calls.
+const NO_PATCHES: &str = "this node is a plant, which takes orders: record patches at a tablet";
+const NO_FILES: &str = "this node is a plant, which takes orders: load files at a tablet";
+const NO_WORK_LIST: &str = "a plant holds every part: only a tablet has a work list";
 
 /// Carries messages between nodes. None of these may block.
 pub trait Network: Send + Sync {
@@ -127,14 +133,16 @@ impl Runtime {
         let started = Instant::now();
         let seed = RandomState::new().hash_one(replica.identity().id());
         let mut core = Core::new(replica.clone(), config, seed, Now { steady_ms: 0, wall_ms: wall_ms() });
-        core.set_clock(started);
+        if let Some(plant) = core.plant() {
+            plant.set_clock(started);
+        }
         core.exchange().keep_contacts();
         let (orders, turn) = (Arc::<Orders>::default(), Arc::<Turn>::default());
         let driver =
             Driver { core, started, network, orders: orders.clone(), turn: turn.clone(), listeners: listeners.clone() };
         let catalogues = replica.role() == Role::Plant && replica.options.catalogue_ahead;
-        if replica.role() == Role::Plant {
-            replica.begin_watching_struck_values();
+        if let Some(plant) = replica.plant() {
+            plant.begin_watching_struck_values();
         }
         let (for_jobs, to_catalogue) = (sender.clone(), catalogues.then(|| replica.clone()));
         let thread = pool::spawn("core", move || {
@@ -181,7 +189,7 @@ impl Runtime {
 
     /// Saves a tablet's patches, all or none. It blocks until they are durable.
     pub fn record(&self, json_lines: &[u8], key: Option<&str>) -> Result<Recorded> {
-        self.0.replica.record(json_lines, key, wall_ms()).inspect(|_| self.announce_patches())
+        self.0.replica.tablet_or(NO_PATCHES)?.record(json_lines, key, wall_ms()).inspect(|_| self.announce_patches())
     }
 
     /// Saves what is new in an inspection file, or refuses it whole. It blocks until that is durable.
@@ -190,7 +198,11 @@ impl Runtime {
     pub fn load_file(&self, file: &crate::RawFile<'_>, load: &crate::Load) -> Result<crate::Loaded> {
         let mut options = file.options.clone();
         options.loading.get_or_insert_with(twinlaw_files::Loading::here_and_now);
-        self.announced(self.0.replica.load_file(&crate::RawFile { options: &options, ..*file }, load, wall_ms()))
+        self.announced(self.0.replica.tablet_or(NO_FILES)?.load_file(
+            &crate::RawFile { options: &options, ..*file },
+            load,
+            wall_ms(),
+        ))
     }
 
     /// The same for a file that [`twinlaw_files::patches`] has converted.
@@ -200,12 +212,12 @@ impl Runtime {
         json_lines: &str,
         load: &crate::Load,
     ) -> Result<crate::Loaded> {
-        self.announced(self.0.replica.load(outline, json_lines, load, wall_ms()))
+        self.announced(self.0.replica.tablet_or(NO_FILES)?.load(outline, json_lines, load, wall_ms()))
     }
 
-    /// [`Replica::stop_parts`], for a file that [`twinlaw_files::patches`] has refused.
+    /// [`Tablet::stop_parts`](crate::Tablet::stop_parts), for a file that [`twinlaw_files::patches`] has refused.
     pub fn stop_parts(&self, file: &twinlaw_files::Skimmed, mode: crate::Mode) -> Result<Vec<String>> {
-        self.announced(self.0.replica.stop_parts(file, mode, wall_ms()))
+        self.announced(self.0.replica.tablet_or(NO_FILES)?.stop_parts(file, mode, wall_ms()))
     }
 
     /// A refused file may have left flags, so an error is announced too.
@@ -221,7 +233,7 @@ impl Runtime {
 
     /// Answers a repeat as [`Runtime::record`] does. It saves no patch, and leaves an unknown key unused.
     pub fn repeat(&self, json_lines: &[u8], key: Option<&str>) -> Result<Recorded> {
-        let recorded = self.0.replica.repeat(json_lines, key, wall_ms())?;
+        let recorded = self.0.replica.tablet_or(NO_PATCHES)?.repeat(json_lines, key, wall_ms())?;
         self.call(|_| {});
         Ok(recorded)
     }
@@ -247,7 +259,11 @@ impl Runtime {
 
     fn replace_work_list(&self, change: impl FnOnce(&WorkList) -> Result<WorkList>) -> Result<Arc<WorkList>> {
         let (_turn, replica) = (self.0.following.lock(), &self.0.replica);
-        replica.set_work_list(change(&replica.work_list())?)?;
+        let list = change(&replica.work_list())?;
+        // A plant follows everything already.
+        if list != WorkList::All || replica.role() != Role::Plant {
+            replica.tablet_or(NO_WORK_LIST)?.set_work_list(list)?;
+        }
         self.call(Core::advance);
         Ok(replica.work_list())
     }
@@ -270,13 +286,13 @@ impl Runtime {
     /// Which of these steps of an accepted order no longer hold, each as a sentence. It blocks.
     pub fn undone(&self, order: &WaitingOrder, steps: std::ops::Range<usize>) -> Result<Vec<String>> {
         let deferred = wait(|reply| self.ask(reply, |core, reply| reply(Ok(core.exchange().deferred_by_part()))))?;
-        self.0.replica.undone(order, steps, &deferred)
+        self.0.replica.plant_or(NO_ORDERS)?.undone(order, steps, &deferred)
     }
 
     /// A page of a tablet's work list. It blocks.
     pub fn work(&self, query: &crate::WorkQuery) -> Result<crate::WorkPage> {
         let delivered = wait(|reply| self.ask(reply, |core, reply| reply(Ok(core.exchange().status().delivered))))?;
-        self.0.replica.work(&delivered, query)
+        self.0.replica.tablet_or(NO_WORK_LIST)?.work(&delivered, query)
     }
 
     /// Parses the order on the caller's thread, and answers once it has a receipt and its copies.
@@ -326,7 +342,7 @@ impl Runtime {
         self.ask(reply, Core::hand_on_own_revocation);
     }
 
-    pub fn found(&self, is_forced: bool, reply: Reply<crate::core::Founded>) {
+    pub fn found(&self, is_forced: bool, reply: Reply<crate::Founded>) {
         self.ask(reply, move |core, reply| core.found(is_forced, reply));
     }
 
@@ -454,7 +470,7 @@ impl Driver {
             let percent = load.as_mut().and_then(load::Load::percent_if_due);
             percent.inspect(|percent| self.core.exchange().set_load_percent(*percent));
             self.core.advance();
-            self.orders.is_swamped.store(self.core.is_swamped(), Relaxed);
+            self.orders.is_swamped.store(self.core.plant().is_some_and(|plant| plant.is_swamped()), Relaxed);
             let is_pressed = self.core.exchange().is_pressed();
             self.orders.go_before_reads.store(is_pressed, Relaxed);
             workers.set_pressed(is_pressed);
@@ -482,7 +498,8 @@ impl Driver {
             self.network.send_all(messages);
             let sleep = Duration::from_millis(self.core.wake_ms()).saturating_sub(self.started.elapsed());
             let sleep = sleep.min(observers.look(&mut self.core));
-            let may_sleep = self.orders.inbox.may_sleep(self.core.orders_that_can_wait());
+            let may_sleep =
+                self.orders.inbox.may_sleep(self.core.plant().map_or(0, |plant| plant.orders_that_can_wait()));
             *self.turn.lock() = None;
             first = may_sleep.then(|| inputs::next(receiver, sleep)).flatten();
         }
@@ -509,7 +526,7 @@ mod tests {
         let root = Identity::found(SecretKey::from_seed([0; 32]));
         let identity = root.enrol_with_secret(SecretKey::from_seed([1; 32]), "lyon", Role::Plant).unwrap();
         let options = Options::new(&identity, 1);
-        let replica = Replica::open(Arc::new(MemoryDisk::new(1)), identity, 1, options).unwrap();
+        let replica = crate::open_replica(Arc::new(MemoryDisk::new(1)), identity, 1, options).unwrap();
         let runtime = Runtime::start(Arc::new(replica), Config::default(), Arc::new(Offline));
         let ((stuck, is_stuck), (go_on, may_go_on)) = (mpsc::channel(), mpsc::channel());
         runtime.call(move |_| _ = stuck.send(()).map(|()| may_go_on.recv()));

@@ -1,14 +1,14 @@
 //! Threads that serve one queue of jobs. They start when there is work and end when there has been none for a while, so
 //! an idle tablet has none.
 
-pub(crate) use super::priority::lower_priority;
-use super::priority::{Idlers, Slice};
+use super::priority::Idlers;
 use parking_lot::{Condvar, Mutex};
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
+use twinlaw_replica::{Slice, lower_priority};
 
 const IDLE: Duration = Duration::from_secs(5);
 

@@ -1,4 +1,4 @@
-//! How a thread gives way to ticks. Only Linux has a priority for each thread.
+//! How the threads of jobs give way to ticks in a flood.
 //!
 //! Niceness is not enough: a core that runs a nice thread still counts as taken, so two threads of a tick may share the
 //! other core. The kernel's *idle class* has no such cost. But a thread in it gets almost no time while other programs
@@ -34,36 +34,6 @@ const FLOOD_LINGER: Duration = Duration::from_secs(1);
 /// Outside a flood a thread has a third of its niceness, unless it has this much. Nobody waits for such a thread.
 const UNAWAITED_NICENESS: i32 = 15;
 
-/// Makes this thread nicer by so much.
-pub(crate) fn lower_priority(niceness: i32) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(niceness);
-    #[cfg(not(target_os = "linux"))]
-    let _ = niceness;
-}
-
-/// How long one of a plant's threads runs at a time. Since Linux 6.12, a thread that wakes takes the core at once from one with a
-/// longer slice. Otherwise it waits out that slice, however nice the other is.
-#[derive(Debug, Clone, Copy)]
-pub enum Slice {
-    /// For the state machine and the network.
-    Brief,
-    /// For ticks and commits.
-    Short,
-    Long,
-}
-
-impl Slice {
-    /// For this thread, and those that it starts.
-    pub fn take(self) {
-        kernel::set_slice(Duration::from_micros(match self {
-            Slice::Brief => 500,
-            Slice::Short => 1_000,
-            Slice::Long => 20_000,
-        }));
-    }
-}
-
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 mod kernel {
@@ -83,19 +53,6 @@ mod kernel {
         }
         // SAFETY: the kernel's `sched_param` is one `int`, which outlives the call.
         unsafe { libc::syscall(libc::SYS_sched_setscheduler, thread, policy, &raw const priority) == 0 }
-    }
-
-    /// An older kernel takes no notice.
-    pub fn set_slice(slice: Duration) {
-        // The first version of the kernel's `sched_attr`, in which the fourth word is `sched_runtime`.
-        let mut attributes = [0_u64; 6];
-        // SAFETY: the first call writes at most the given size, and the second reads as much as the first has said.
-        unsafe {
-            if libc::syscall(libc::SYS_sched_getattr, 0, attributes.as_mut_ptr(), size_of_val(&attributes), 0) == 0 {
-                attributes[3] = slice.as_nanos() as u64;
-                libc::syscall(libc::SYS_sched_setattr, 0, attributes.as_ptr(), 0);
-            }
-        }
     }
 
     pub fn set_niceness(thread: i32, niceness: i32) {
@@ -135,8 +92,6 @@ mod kernel {
     pub fn set_idle(_: i32, _: bool) -> bool {
         false
     }
-
-    pub fn set_slice(_: std::time::Duration) {}
 
     pub fn set_niceness(_: i32, _: i32) {}
 

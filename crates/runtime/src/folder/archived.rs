@@ -3,14 +3,14 @@
 mod strays;
 
 use super::{FolderError, random_bytes};
-use crate::eras::{STAND_IN, first_lacked, why_it_may_cover};
-use crate::{Code, Error, ExportRequest, Options, Replica, Result};
+use crate::{Code, Error, ExportRequest, Options, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tempfile::TempDir;
 use twinlaw_archive::{Archive, Certificate, Depth, EraId, Manifest, Place, ReadOnly, Record, Search, Secured};
 use twinlaw_history::{Enrolment, FleetId, Hash, Identity};
+use twinlaw_ordered::{STAND_IN, first_lacked, why_it_may_cover};
 use twinlaw_store::{Disk, NewEra, Outcome, RealDisk, Source, Store};
 
 const NO_ID: &str = "has no sound file `id`";
@@ -403,7 +403,7 @@ impl Archived {
         self.merge_into(&begun, uncertified)?;
         begun.close()?;
         let options = Options { store, archive: Some(self.archive.clone()), ..Options::new(&exporter, 0) };
-        let replica = Replica::open_as_plant(disk, exporter, options)?;
+        let replica = crate::Plant::open(disk, exporter, 0, options)?;
         replica.set_ready(true);
         replica.fetching(|| replica.export(request))
     }

@@ -4,7 +4,6 @@
 
 use super::files::{self, API_PEMS, API_TOKEN, ENROLMENT};
 use super::{DataFolder, FolderError, spare};
-use crate::replica::describe_loss;
 use crate::{BackedUp, Code, Error, Replica, Result};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
@@ -15,6 +14,7 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use twinlaw_history::Hash;
 use twinlaw_history::cbor::Codec;
+use twinlaw_replica::replica::describe_loss;
 use twinlaw_store::{Loss, RealDisk};
 
 const DATA: &str = "data";
@@ -57,7 +57,7 @@ impl DataFolder {
 
     pub(super) fn write_backup(&self, replica: &Replica, backup: &Path, report: Report<'_>) -> Result<Manifest> {
         replica.require_whole()?;
-        if replica.note(crate::eras::DOUBT_NOTE).is_some() && (!replica.is_ready() || replica.archive().is_some()) {
+        if replica.note(twinlaw_ordered::DOUBT_NOTE).is_some() && (!replica.is_ready() || replica.archive().is_some()) {
             let detail = "this plant was rebuilt, and still waits for an archive: its status says what ends that";
             return Err(crate::Error::new(crate::Code::CatchingUp, detail));
         }
@@ -170,7 +170,7 @@ impl DataFolder {
         let disk = Arc::new(RealDisk::open(&self.store_path())?);
         let (identity, _, options) = DataFolder { path: source.to_owned() }.new_life()?;
         let held = BackedUp { entries: manifest.entries, history_hash: manifest.history_hash };
-        let replica = Replica::open_backup(disk, identity, options, &held)?;
+        let replica = crate::open_backup(disk, identity, options, &held)?;
         let verification = replica.verify(&mut |step| report(step.stage, step.done, step.total))?;
         // A false receipt is part of the history, and no fault of the copy.
         if let Some(fault) = verification.faults.first() {

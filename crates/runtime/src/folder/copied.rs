@@ -7,14 +7,14 @@
 //!
 //! This misses a snapshot, a copy that is written over the same files, and a plant's file system if that keeps no such time.
 
-use crate::replica::UNCOPIED_NOTES;
-use crate::{Code, Replica, Result};
+use crate::{Code, Replica, Result, Roles};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 use twinlaw_exchange::Provenance;
 use twinlaw_history::Role;
 use twinlaw_history::cbor::Codec;
+use twinlaw_replica::replica::UNCOPIED_NOTES;
 
 /// The folder's birth, and a number that only earlier releases use.
 const NOTE: &str = "births";
@@ -51,7 +51,7 @@ impl Births {
     pub fn distrust_if_new(self, replica: &Replica, mark: Option<Provenance>, has_run: bool) -> Result<()> {
         let (is_tablet, first_start) = (replica.role() == Role::Tablet, mark == Some(Provenance::New));
         let noted = replica.note(NOTE).and_then(|bytes| <(u64, u64)>::from_cbor(&bytes).ok());
-        if is_tablet && let Err(error) = replica.note_upgrade(noted.is_some()) {
+        if is_tablet && let Err(error) = replica.as_tablet().note_upgrade(noted.is_some()) {
             tracing::warn!(%error, "cannot note whether an earlier release made this folder");
         }
         let lock = self.lock_ns.map(|birth_ns| birth_ns.to_cbor());
@@ -59,12 +59,12 @@ impl Births {
         let mut settled = Ok(());
         if noted.is_none_or(|(folder_ns, _)| folder_ns != self.folder_ns) || (has_other_lock && self.had_lock) {
             let is_backup = replica.generation() > 0;
-            replica.forget_served();
+            replica.tablet().inspect(|tablet| tablet.forget_served());
             if !is_tablet && (matches!(mark, None | Some(Provenance::Lost)) || noted.is_some()) {
                 replica.forget_notes(&UNCOPIED_NOTES);
             }
             let raised = if is_tablet && (noted.is_some() || (!first_start && replica.generation() == 0)) {
-                replica.raise_generation(1).and(replica.forget_what_was_served())
+                replica.raise_generation(1).and(replica.as_tablet().forget_what_was_served())
             } else {
                 Ok(())
             };
@@ -72,7 +72,7 @@ impl Births {
             let has_lost =
                 is_tablet && (noted.is_some() || is_backup || (has_run && mark.is_none() && replica.entries() == 0));
             let now_ms = since_1970_ns(SystemTime::now()).map_or(i64::MAX, |ns| (ns / 1_000_000) as i64);
-            let raised = if has_lost { replica.forget_past(now_ms).and(raised) } else { raised };
+            let raised = if has_lost { replica.as_tablet().forget_past(now_ms).and(raised) } else { raised };
             settled = raised.and_then(|()| replica.set_note(NOTE, Some(&(self.folder_ns, 0_u64).to_cbor())));
         }
         match settled.and_then(|()| replica.set_note(LOCK_NOTE, lock.as_deref())) {

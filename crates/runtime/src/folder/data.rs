@@ -146,7 +146,7 @@ impl DataFolder {
         let was_wiped = has_run && twinlaw_store::Disk::list(&*disk).is_ok_and(|files| files.is_empty());
         let of_a_tablet = || Births::by_lock_file(&self.store_path()).filter(|_| identity.role() == Role::Tablet);
         let births = Births::of(&self.store_path(), had_lock).or_else(of_a_tablet);
-        let replica = Replica::start(disk, identity, seed, options)?;
+        let replica = crate::start_replica(disk, identity, seed, options)?;
         spare::keep(&self.path);
         let mark = mark::read(&self.path)?;
         replica.settle_provenance(mark)?;

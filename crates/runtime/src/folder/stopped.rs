@@ -33,7 +33,7 @@ impl DataFolder {
         };
         let overlay = Arc::new(Overlay::new(disk));
         let (identity, seed, options) = self.new_life()?;
-        let replica = Replica::open(overlay.clone(), identity, seed, options)?;
+        let replica = crate::open_replica(overlay.clone(), identity, seed, options)?;
         replica.settle_provenance(mark)?;
         Ok(Stopped { replica, overlay, _lock })
     }

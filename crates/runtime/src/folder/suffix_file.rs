@@ -61,7 +61,7 @@ pub fn holding(suffix: &[u8]) -> Vec<u8> {
 pub fn write(replica: &Arc<Replica>, contents: &Contents, file: impl Write + Seek) -> Result<u64> {
     let is_a_delivery = replica.role() == Role::Tablet && !matches!(contents, Contents::Causes { .. });
     let clocks = if is_a_delivery { tell_clocks(replica) } else { String::new() };
-    fill(file, &clocks, |file| replica.write_suffix(contents, file))
+    fill(file, &clocks, |file| crate::write_suffix(replica, contents, file))
 }
 
 /// The same, for a suffix that `write_suffix` writes. That returns the suffix's size in bytes.

@@ -1,4 +1,5 @@
 use super::*;
+use crate::Roles;
 use std::os::unix::fs::PermissionsExt;
 use twinlaw_history::{Decree, Role, SealNumber, SecretKey};
 
@@ -325,7 +326,7 @@ fn a_repeat_changes_no_reading_whatever_wipes_and_restores_came_before_it() {
     plant.set_ready(true);
     let shown = |tablet: crate::Replica| {
         let mut file = Vec::new();
-        std::sync::Arc::new(tablet).write_suffix(&crate::Contents::Everything, &mut file).unwrap();
+        crate::write_suffix(&std::sync::Arc::new(tablet), &crate::Contents::Everything, &mut file).unwrap();
         let suffix = plant.store().verify(twinlaw_store::Spool::from(file), twinlaw_store::Source::Peer).unwrap();
         plant.admit(&[suffix.into()]).unwrap();
         let reading: serde_json::Value =
@@ -338,15 +339,15 @@ fn a_repeat_changes_no_reading_whatever_wipes_and_restores_came_before_it() {
     let tag = |kind| format!(r#"{{"kind":"{kind}","part":"A","tag":"t"}}"#);
     let (tablet, call) = (data.open_replica().unwrap(), [tag("untag"), measure(2)].join("\n"));
     tablet.make_later_than_its_folder().unwrap();
-    tablet.record([tag("tag"), tag("tag"), measure(1)].join("\n").as_bytes(), None, 1).unwrap();
-    tablet.record(call.as_bytes(), Some("key"), 2).unwrap();
+    tablet.as_tablet().record([tag("tag"), tag("tag"), measure(1)].join("\n").as_bytes(), None, 1).unwrap();
+    tablet.as_tablet().record(call.as_bytes(), Some("key"), 2).unwrap();
     let first = shown(tablet);
     assert_eq!(first, ("[]".to_owned(), r#""2""#.to_owned()));
     for (now_ms, is_restored) in [(3, false), (4, true)] {
         std::fs::remove_dir_all(data.store_path()).unwrap();
         let tablet = data.open_replica().unwrap();
         is_restored.then(|| tablet.raise_generation(63).unwrap());
-        tablet.record(call.as_bytes(), Some("key"), now_ms).unwrap();
+        tablet.as_tablet().record(call.as_bytes(), Some("key"), now_ms).unwrap();
         assert_eq!(shown(tablet), first);
     }
 }
@@ -362,7 +363,7 @@ fn a_tablet_that_has_lost_its_store_gives_no_empty_backup() {
     assert!(!backs_up("wiped"));
     drop(data.open_replica().unwrap());
     assert!(!backs_up("started"));
-    data.open_replica().unwrap().record(br#"{"kind":"tag","part":"A","tag":"t"}"#, None, 0).unwrap();
+    data.open_replica().unwrap().as_tablet().record(br#"{"kind":"tag","part":"A","tag":"t"}"#, None, 0).unwrap();
     assert!(backs_up("used"));
     std::fs::remove_dir_all(data.store_path()).unwrap();
     // The first two releases kept no spare files.
@@ -377,14 +378,14 @@ fn each_part_is_stale_in_a_copy_of_a_tablets_folder() {
     fleet.enrol_node(&path, key(1), "bay", Role::Tablet).unwrap();
     let open = |path: &std::path::Path| DataFolder::open(path).unwrap().open_replica().unwrap();
     let tablet = open(&path);
-    tablet.set_work_list(crate::WorkList::Parts(["A".to_owned()].into())).unwrap();
-    tablet.on_served_by_plant(&tablet.work_list());
-    tablet.set_work_list(crate::WorkList::Parts(["A", "B"].map(str::to_owned).into())).unwrap();
+    tablet.as_tablet().set_work_list(crate::WorkList::Parts(["A".to_owned()].into())).unwrap();
+    tablet.as_tablet().on_served_by_plant(&tablet.work_list());
+    tablet.as_tablet().set_work_list(crate::WorkList::Parts(["A", "B"].map(str::to_owned).into())).unwrap();
     drop(tablet);
     // A file system's clock moves in steps.
     std::thread::sleep(std::time::Duration::from_millis(50));
     assert!(std::process::Command::new("cp").arg("-pR").args([&path, &copy]).status().unwrap().success());
-    let is_stale = |tablet: crate::Replica| tablet.served().is_stale(&tablet.work_list(), "A");
+    let is_stale = |tablet: crate::Replica| tablet.as_tablet().served().is_stale(&tablet.work_list(), "A");
     assert_eq!([is_stale(open(&path)), is_stale(open(&copy))], [false, true]);
 }
 
@@ -395,7 +396,8 @@ fn an_empty_tablet_has_forgotten_its_loads_only_if_it_has_run_before() {
     fleet.enrol_node(&path, key(1), "bay", Role::Tablet).unwrap();
     // Earlier releases left no such file at a tablet.
     std::fs::remove_file(path.join("first-start")).unwrap();
-    let has_forgotten = || DataFolder::open(&path).unwrap().open_replica().unwrap().forgot_until().is_some();
+    let has_forgotten =
+        || DataFolder::open(&path).unwrap().open_replica().unwrap().as_tablet().forgot_until().is_some();
     assert_eq!([has_forgotten(), has_forgotten()], [false; 2]);
     std::fs::remove_dir_all(path.join("store")).unwrap();
     assert_eq!([has_forgotten(), has_forgotten()], [true; 2]);

@@ -199,7 +199,7 @@ fn a_prepared_lane_goes_first_and_is_not_read_again() {
     let (parts, cold) = (Vec::from_iter(names.iter().map(String::as_str)), site.copy(&plant));
     let first_step = |plant: &Replica| {
         let answer = LaneAnswer::new(plant.store().snapshot(), requests(&tablet, &parts), Vec::new());
-        let (chunks, reader) = (answer.unwrap().unwrap().step(plant).unwrap().chunks, site.tablet());
+        let (chunks, reader) = (answer.unwrap().unwrap().step(plant.as_plant()).unwrap().chunks, site.tablet());
         // The busy lane is six blocks and an end.
         take_in(&reader, plant, &chunks[..chunks.len().min(7)]).map_or(0, |suffix| suffix.entries())
     };
@@ -209,7 +209,7 @@ fn a_prepared_lane_goes_first_and_is_not_read_again() {
     plant.prepare_lane("P1500", false).unwrap();
     let steps_for_busy_lane = |plant: &Replica| {
         let mut answer = LaneAnswer::new(plant.store().snapshot(), requests(&tablet, &["P1500"]), Vec::new());
-        (1..).find(|_| answer.as_mut().unwrap().as_mut().unwrap().step(plant).unwrap().is_last)
+        (1..).find(|_| answer.as_mut().unwrap().as_mut().unwrap().step(plant.as_plant()).unwrap().is_last)
     };
     assert!(first_step(&site.copy(&cold)) <= 1_500, "only lanes before the busy one");
     assert_eq!([&cold, &plant].map(|plant| steps_for_busy_lane(plant)), [Some(5), Some(2)]);
@@ -300,7 +300,7 @@ fn an_answer_may_expand_further_than_a_stretch_of_unsealed_packs() {
     let site = Site::new();
     let (writer, reader) = (site.tablet(), site.tablet());
     record(&writer, &[json!({"kind": "note", "part": "A", "text": "a".repeat(NOTE_BYTES as usize - 100)})]);
-    writer.seal(Vec::new()).unwrap();
+    writer.as_tablet().seal(Vec::new()).unwrap();
     let chunks = answer(&writer, &writer.store().snapshot(), &requests(&reader, &["A"]), &[]).unwrap();
     let mut incoming = IncomingLanes::new(&reader, writer.identity().id(), 0);
     for _ in 0..twinlaw_store::limits::SUFFIX_RAW_BYTES / NOTE_BYTES * 5 / 4 {

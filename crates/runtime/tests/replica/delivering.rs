@@ -20,11 +20,11 @@ fn a_tablet_that_has_filled_its_disk_can_seal_all_that_it_acknowledged() {
         tablet.disk.set_capacity(Some(capacity_bytes));
         let mut saved = 0;
         for size_bytes in [100_000, 3_000, 30] {
-            while tablet.record(&lines(&[noise(&mut rng, size_bytes)]), None, NOW_MS).is_ok() {
+            while tablet.as_tablet().record(&lines(&[noise(&mut rng, size_bytes)]), None, NOW_MS).is_ok() {
                 saved += 1;
             }
         }
-        tablet.seal(Vec::new()).unwrap();
+        tablet.as_tablet().seal(Vec::new()).unwrap();
         send(&tablet, &plant);
         assert!(saved > 10 && plant.entries() == saved);
     }
@@ -39,11 +39,11 @@ fn a_tablet_whose_disk_another_program_has_filled_starts_and_writes_its_file() {
     let (identity, Node { disk, options, replica }) = (tablet.identity().clone(), tablet);
     drop(replica);
     let tablet = Arc::new(site.open(disk.clone(), identity, options).replica);
-    tablet.seal(Vec::new()).unwrap();
+    tablet.as_tablet().seal(Vec::new()).unwrap();
     disk.set_capacity(Some(disk.used_bytes()));
 
     let (mut file, mut spool) = (Vec::new(), plant.store().spool());
-    tablet.write_suffix(&Contents::Everything, &mut file).unwrap();
+    write_suffix(&tablet, &Contents::Everything, &mut file).unwrap();
     spool.append(&file).unwrap();
     admit(&plant, verified(&plant, spool));
     assert_eq!(plant.entries(), 30);
@@ -61,12 +61,12 @@ fn a_tablet_with_no_room_at_all_delivers_and_counts_each_patch_once_whenever_it_
         let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(1));
         let start = site.node(Role::Tablet, |options| options.store.checkpoint_bytes = 200);
         record(&start, &[count("A")]);
-        has_log.then(|| start.seal(Vec::new()).unwrap());
+        has_log.then(|| start.as_tablet().seal(Vec::new()).unwrap());
         record(&start, &Vec::from_iter((0..20).map(|_| noise(&mut rng, size_bytes))));
         for operations in 0.. {
             let (tablet, plant) = (site.copy(&start), site.plant());
             take_all_room(&tablet.disk);
-            tablet.seal(Vec::new()).unwrap();
+            tablet.as_tablet().seal(Vec::new()).unwrap();
             assert!(tablet.store().has_unsaved() && tablet.can_rest());
             send(&tablet, &plant);
             assert_eq!(plant.entries(), 21);
@@ -76,11 +76,11 @@ fn a_tablet_with_no_room_at_all_delivers_and_counts_each_patch_once_whenever_it_
             tablet.disk.fail_after(operations);
             let _ = tablet.store().maintain();
             tablet.rest();
-            let has_finished = !tablet.store().has_unsaved() && tablet.seal(Vec::new()).is_ok();
+            let has_finished = !tablet.store().has_unsaved() && tablet.as_tablet().seal(Vec::new()).is_ok();
             tablet.disk.power_loss();
             let tablet = site.restart(tablet);
             assert_eq!((tablet.entries(), tablet.losses().unwrap()), (22, Vec::new()));
-            tablet.seal(Vec::new()).unwrap();
+            tablet.as_tablet().seal(Vec::new()).unwrap();
             send(&tablet, &plant);
             assert_eq!((plant.entries(), &read(&plant, "A")["counters"]["n"]), (22, &"2".into()));
             if has_finished {
@@ -97,9 +97,9 @@ fn a_tablet_that_starts_again_with_no_room_makes_the_same_seal() {
     let mut tablet = site.tablet();
     record(&tablet, &[count("A"), count("B")]);
     take_all_room(&tablet.disk);
-    let first = tablet.seal(Vec::new()).unwrap().unwrap().tip;
+    let first = tablet.as_tablet().seal(Vec::new()).unwrap().unwrap().tip;
     tablet = site.restart(tablet);
-    assert_eq!(tablet.seal(Vec::new()).unwrap().unwrap().tip, first);
+    assert_eq!(tablet.as_tablet().seal(Vec::new()).unwrap().unwrap().tip, first);
 }
 
 #[test]
@@ -146,12 +146,12 @@ fn a_file_has_a_photo_once_however_many_shifts_cite_it() {
     let (tablet, base64) = (site.tablet(), String::from_iter((0..40_000).map(|_| rng.alphanumeric())));
     for _ in 0..4 {
         record(&tablet, &[attached(&base64)]);
-        tablet.seal(Vec::new()).unwrap();
+        tablet.as_tablet().seal(Vec::new()).unwrap();
     }
     let mut from = Arc::new(tablet.replica);
     for _ in 0..2 {
         let (plant, mut file) = (site.plant(), Vec::new());
-        from.write_suffix(&Contents::Everything, &mut file).unwrap();
+        write_suffix(&from, &Contents::Everything, &mut file).unwrap();
         assert!((30_000..40_000).contains(&file.len()), "{} bytes", file.len());
         let mut spool = plant.store().spool();
         spool.append(&file).unwrap();
@@ -203,12 +203,12 @@ fn a_patch_that_damage_took_from_the_end_of_the_journal_is_reported_until_someon
     tablet.disk.create(&name).unwrap().write_at(0, &before).unwrap();
 
     let tablet = site.copy(&tablet);
-    assert_eq!((tablet.entries(), tablet.journal_losses().unwrap().len()), (1, 1));
+    assert_eq!((tablet.entries(), tablet.as_tablet().journal_losses().unwrap().len()), (1, 1));
     let tablet = site.restart(tablet);
-    assert_eq!(tablet.journal_losses().unwrap().len(), 1);
+    assert_eq!(tablet.as_tablet().journal_losses().unwrap().len(), 1);
     let copy = tablet.disk.list().unwrap().into_iter().find(|name| name.starts_with("damaged-")).unwrap();
     tablet.disk.remove(&copy).unwrap();
-    assert_eq!(site.copy(&tablet).journal_losses().unwrap().len(), 0);
+    assert_eq!(site.copy(&tablet).as_tablet().journal_losses().unwrap().len(), 0);
 }
 
 #[test]
@@ -217,7 +217,8 @@ fn a_call_counts_once_though_a_restore_took_the_memory_of_its_key() {
     for patches in [vec![count("A")], vec![measure("A", "1")], several] {
         let site = Site::new();
         let (tablet, plant) = (site.tablet(), site.plant());
-        let call = |tablet: &Replica, key| tablet.record(&lines(&patches), Some(key), NOW_MS + site.next() as i64);
+        let call =
+            |tablet: &Replica, key| tablet.as_tablet().record(&lines(&patches), Some(key), NOW_MS + site.next() as i64);
         record(&tablet, &[measure("A", "1")]);
         let restored = site.copy(&tablet);
         let first = call(&tablet, "file").unwrap();
@@ -238,7 +239,7 @@ fn a_call_counts_once_though_a_restore_took_the_memory_of_its_key() {
         }
         let again = call(&restored, "file").unwrap();
         assert_eq!((again.ids, again.warnings.len(), again.repeated), (first.ids, first.warnings.len(), true));
-        let other = restored.record(&lines(&[measure("A", "3")]), Some("file"), NOW_MS);
+        let other = restored.as_tablet().record(&lines(&[measure("A", "3")]), Some("file"), NOW_MS);
         assert_eq!(other.unwrap_err().kind(), Code::KeyReused, "as it would be with no restore");
         assert!(!call(&restored, "another file").unwrap().repeated);
     }
@@ -255,7 +256,7 @@ fn an_idle_tablet_seals_ahead_unless_that_would_cut_many_short_runs() {
         tablet.rest();
         assert_eq!(tablet.unsealed_entries(), 30_001, "it is still in use");
         tablet.rest();
-        assert_eq!((tablet.unsealed_entries(), tablet.needs_seal()), (unsealed, true));
+        assert_eq!((tablet.unsealed_entries(), tablet.as_tablet().needs_seal()), (unsealed, true));
         send(&tablet, &plant);
         assert_eq!(plant.entries(), 30_001);
     }
@@ -265,7 +266,7 @@ fn an_idle_tablet_seals_ahead_unless_that_would_cut_many_short_runs() {
 fn a_restart_does_not_change_the_hash_of_a_tablet_whose_clone_sealed_its_patches() {
     let site = Site::new();
     let tablet = site.tablet();
-    tablet.set_work_list(WorkList::All).unwrap();
+    tablet.as_tablet().set_work_list(WorkList::All).unwrap();
     record(&tablet, &[count("A")]);
     send(&site.copy(&tablet), &tablet);
     assert_eq!(tablet.history_hash().unwrap(), site.copy(&tablet).history_hash().unwrap());

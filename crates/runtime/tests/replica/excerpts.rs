@@ -104,16 +104,16 @@ fn saved_heads_give_the_hash_that_the_lanes_do() {
     let tablet = site.tablet();
     let patches = |prefix: &str| (0..1000).map(|index| count(&format!("{prefix}{index}"))).collect::<Vec<_>>();
     record(&tablet, &patches("P"));
-    tablet.seal(Vec::new()).unwrap();
+    tablet.as_tablet().seal(Vec::new()).unwrap();
     let [earlier, other] = [site.copy(&tablet), site.copy(&tablet)];
     record(&tablet, &[count("P1"), count("unsealed")]);
     tablet.history_hash().unwrap();
     let saved = tablet.disk.map("lane-heads").expect("a thousand lanes are worth saving");
 
     record(&tablet, &[count("P2")]);
-    tablet.seal(Vec::new()).unwrap();
+    tablet.as_tablet().seal(Vec::new()).unwrap();
     record(&other, &patches("Q"));
-    other.seal(Vec::new()).unwrap();
+    other.as_tablet().seal(Vec::new()).unwrap();
     other.history_hash().unwrap();
     let foreign = other.disk.map("lane-heads").unwrap();
     let mut damaged = saved.to_vec();
@@ -164,7 +164,7 @@ fn news_of_runs_that_were_adopted_twice_is_served() {
         (site.plant(), site.plant(), site.tablet(), site.tablet(), site.tablet());
     for (writer, next) in [(&lost, &middle), (&middle, &lost), (&lost, &reader)] {
         record(writer, &[count("A")]);
-        writer.seal(Vec::new()).unwrap();
+        writer.as_tablet().seal(Vec::new()).unwrap();
         fetch(next, writer, &["A"]);
     }
     let lane = reader.excerpt(&reader.store().snapshot(), &[all_of("A")]).unwrap();
@@ -172,7 +172,7 @@ fn news_of_runs_that_were_adopted_twice_is_served() {
     for adopter in [&plant, &other] {
         let packs = lane.spool.packs().map(|pack| Pack::parse(pack.unwrap(), site.root.fleet()).unwrap());
         let extras = packs.flat_map(|pack| pack.items().unwrap()).collect();
-        adopter.tick(TickInput { extras, ..TickInput::default() }).unwrap();
+        adopter.as_plant().tick(TickInput { extras, ..TickInput::default() }).unwrap();
     }
     let after = plant.store().snapshot().position();
     send(&middle, &plant);

@@ -39,7 +39,7 @@ pub fn exported_while_running(node: Node, part: &str) -> String {
 pub fn while_running<T>(Node { disk, options, replica }: Node, work: impl FnOnce(&Runtime) -> T) -> T {
     let (identity, options) = (replica.identity().clone(), Options { catalogue_ahead: false, ..options });
     drop(replica);
-    let replica = Arc::new(Replica::open(Arc::new(disk), identity, 99, options).unwrap());
+    let replica = Arc::new(open_replica(Arc::new(disk), identity, 99, options).unwrap());
     let runtime = Runtime::start(replica, Config { start_alone: true, ..Config::default() }, Arc::new(Offline));
     while !runtime.replica().is_ready() {
         std::thread::sleep(std::time::Duration::from_millis(10));

@@ -27,7 +27,7 @@ fn warm<T>(plant: &Replica, archive: &Archive, mut attempt: impl FnMut() -> Resu
 }
 
 fn decide(plant: &Replica, archive: &Archive, key: &str, steps: &[serde_json::Value]) -> Decision {
-    warm(plant, archive, || match plant.tick(input(vec![keyed(key, steps)]))?.answers.remove(0) {
+    warm(plant, archive, || match plant.as_plant().tick(input(vec![keyed(key, steps)]))?.answers.remove(0) {
         Answer::Failed(error) => Err(error),
         answer => Ok(decided(&answer).clone()),
     })
@@ -121,10 +121,14 @@ impl Subscriber {
 /// Whether there is more to do.
 fn sweep_once(plant: &Replica, archive: &Archive, sweep: &mut Sweep) -> bool {
     warm(plant, archive, || {
-        let (swept, missed) = twinlaw_archive::noting(|| sweep.step(plant));
+        let (swept, missed) = twinlaw_archive::noting(|| sweep.step(plant.as_plant()));
         missed.map_or(Ok(()), |cold| Err(twinlaw_store::Error::Cold(cold)))?;
         let Swept { order, more, .. } = swept?;
-        match order.map(|order| plant.tick(input(vec![order]))).transpose()?.and_then(|mut tick| tick.answers.pop()) {
+        match order
+            .map(|order| plant.as_plant().tick(input(vec![order])))
+            .transpose()?
+            .and_then(|mut tick| tick.answers.pop())
+        {
             Some(Answer::Failed(error)) => Err(error),
             answer => Ok(more || answer.is_some()),
         }
@@ -206,8 +210,8 @@ fn run(seed: u64) -> usize {
                 let order = keyed("dry", std::slice::from_ref(&recall));
                 place.set_faults(&[], 0.0);
                 assert_eq!(
-                    plant.dry_run(&order, NOW_MS).unwrap(),
-                    whole.dry_run(&order, NOW_MS).unwrap(),
+                    plant.as_plant().dry_run(&order, NOW_MS).unwrap(),
+                    whole.as_plant().dry_run(&order, NOW_MS).unwrap(),
                     "seed {seed}"
                 );
                 decide(&plant, &archive, &format!("key-{step}"), &[recall]);
@@ -324,7 +328,7 @@ fn a_table_and_a_dry_run_keep_their_frontier_when_the_log_there_is_dropped() {
     let (selection, recall) = (Selection::default(), json!({ "kind": "recall", "gauge": "G", "text": "worn" }));
     let (order, survey) = (keyed("dry", &[recall]), plant.begin_survey("", &selection, None).unwrap());
     let (expected, (run, rest)) =
-        (plant.dry_run(&order, NOW_MS).unwrap(), plant.begin_dry_run(&order, NOW_MS).unwrap());
+        (plant.as_plant().dry_run(&order, NOW_MS).unwrap(), plant.as_plant().begin_dry_run(&order, NOW_MS).unwrap());
     ["A", "B", "C"].into_iter().for_each(|part| take(part, "G"));
     archive_and_drop(&plant, &archive);
 
@@ -337,8 +341,8 @@ fn a_table_and_a_dry_run_keep_their_frontier_when_the_log_there_is_dropped() {
         Ok(rows)
     });
     assert_eq!(rows, ["A", "B"]);
-    let (share, _) = warm(&plant, &archive, || plant.share_dry_run(rest.as_ref().unwrap()));
-    assert_eq!(run.with([warm(&plant, &archive, || plant.continue_dry_run(&share))]), expected);
+    let (share, _) = warm(&plant, &archive, || plant.as_plant().share_dry_run(rest.as_ref().unwrap()));
+    assert_eq!(run.with([warm(&plant, &archive, || plant.as_plant().continue_dry_run(&share))]), expected);
 }
 
 #[test]
@@ -414,7 +418,7 @@ fn a_drop_waits_for_a_file_that_is_being_written() {
         decide(&plant, &archive, part, &[hold(part, "H")]);
     }
     let era = next_era(&plant, &archive);
-    let write = |out: &mut dyn std::io::Write| plant.write_suffix(&Contents::Everything, out).unwrap();
+    let write = |out: &mut dyn std::io::Write| write_suffix(&plant, &Contents::Everything, out).unwrap();
     assert_eq!(write(&mut Vec::new()), write(&mut Meanwhile(|| _ = drop_all(&plant, &archive, &era))));
     assert!(drop_all(&plant, &archive, &era));
 }
@@ -428,7 +432,7 @@ fn a_file_does_not_repeat_what_its_receiver_has_dropped() {
         (number == 40).then(|| send(&main, &far));
     }
     archive_and_drop(&main, &archive);
-    let size = |contents| far.write_suffix(&contents, &mut Vec::new()).unwrap();
+    let size = |contents| write_suffix(&far, &contents, &mut Vec::new()).unwrap();
     assert!(size(Contents::Beyond(main.frontier().unwrap())) * 10 < size(Contents::Everything));
 }
 
@@ -445,7 +449,7 @@ fn a_plant_whose_holds_have_filled_its_disk_can_still_drop() {
         // The first hold takes the reserve for holds, and the disk is then full again.
         for part in ["first", "second"] {
             plant.disk.set_capacity(Some(plant.disk.used_bytes()));
-            let _ = plant.tick(input(vec![site.order(&[hold(part, "H")])]));
+            let _ = plant.as_plant().tick(input(vec![site.order(&[hold(part, "H")])]));
         }
         if restarts {
             plant = site.restart(plant);
@@ -468,7 +472,7 @@ fn a_check_that_changes_nothing_names_each_damaged_file_that_a_start_would_make_
         let disk = node.disk.snapshot();
         let mended = || {
             let overlay = Arc::new(Overlay::new(Arc::new(disk.clone())));
-            assert_sound(&Replica::open(overlay.clone(), node.identity().clone(), 1, node.options.clone()).unwrap());
+            assert_sound(&open_replica(overlay.clone(), node.identity().clone(), 1, node.options.clone()).unwrap());
             Vec::from_iter(overlay.mended())
         };
         assert!(mended().is_empty());
@@ -490,7 +494,7 @@ fn a_reload_ends_no_escape_of_a_part_that_is_archived_before_or_after_it() {
             let (tablet, alone) = (site.tablet(), |_: &str| Err(std::io::ErrorKind::NotFound.into()));
             let bytes = b"Serial,Char,Value\nP,C1,1.5\n";
             let file = RawFile { name: "a.csv", bytes, options: &Default::default(), beside: &alone };
-            let ids = tablet.load_file(&file, &Load::default(), NOW_MS).unwrap().recorded.ids;
+            let ids = tablet.as_tablet().load_file(&file, &Load::default(), NOW_MS).unwrap().recorded.ids;
             let suffix = offer(&tablet, plant);
             warm(plant, &archive, || plant.admit(std::slice::from_ref(&suffix)));
             ids

@@ -32,7 +32,7 @@ fn counting(node: &Replica, part: &str) -> u64 {
 /// Takes a step at a plant whose clock is off by this many minutes.
 fn accept_at(site: &Site, plant: &Replica, step: Value, minutes: i64) {
     let input = TickInput { now_ms: NOW_MS + minutes * 60_000, ..input(vec![site.order(&[step])]) };
-    assert_eq!(gists(&plant.tick(input).unwrap().answers), ["accepted"]);
+    assert_eq!(gists(&plant.as_plant().tick(input).unwrap().answers), ["accepted"]);
 }
 
 /// What `from` has committed since `tips`, which `to` cannot admit.
@@ -58,7 +58,7 @@ pub fn deliver(site: &Site, plant: &Replica, patches: &[Value]) -> std::ops::Ran
 pub fn sweep(plant: &Replica, orders_max: usize) -> usize {
     let (mut sweep, mut orders) = (Sweep::default(), 0);
     while orders < orders_max {
-        match sweep.step(plant).unwrap() {
+        match sweep.step(plant.as_plant()).unwrap() {
             Swept { order: Some(order), .. } => orders += tick(plant, vec![order]).len(),
             Swept { more: false, .. } => break,
             _ => {}
@@ -100,7 +100,8 @@ fn a_recalled_value_that_is_still_spreading_holds_up_a_release() {
     let mut second = by_gauge("A", BEFORE);
     second["sample"] = 2.into();
     let unsettled = vec![deliver(&site, &plant, &[second])];
-    let answers = plant.tick(TickInput { unsettled, ..input(vec![site.order(&[release("A")])]) }).unwrap().answers;
+    let answers =
+        plant.as_plant().tick(TickInput { unsettled, ..input(vec![site.order(&[release("A")])]) }).unwrap().answers;
     assert_eq!(gists(&answers), ["waiting"]);
 }
 
@@ -110,14 +111,14 @@ fn a_sweep_goes_on_after_a_crash_and_finds_what_came_while_it_was_not_running() 
     let plant = site.plant();
     let values = |parts: std::ops::Range<u32>| parts.map(|n| by_gauge(&format!("P{n}"), BEFORE)).collect::<Vec<_>>();
     deliver(&site, &plant, &values(0..4_160));
-    assert!(!Sweep::default().step(&plant).unwrap().has_recalls);
+    assert!(!Sweep::default().step(plant.as_plant()).unwrap().has_recalls);
     site.accept(&plant, &[recall("recall")]);
     assert_eq!(sweep(&plant, 10), 10);
-    assert!(!plant.recalls().unwrap()[0].applied);
+    assert!(!plant.as_plant().recalls().unwrap()[0].applied);
 
     let plant = site.restart(plant);
     assert_eq!(sweep(&plant, usize::MAX), 55, "64 voids fill an order");
-    assert!(plant.recalls().unwrap()[0].applied);
+    assert!(plant.as_plant().recalls().unwrap()[0].applied);
     deliver(&site, &plant, &values(4_100..4_224));
     let plant = site.restart(plant);
     assert_eq!(sweep(&plant, usize::MAX), 1);
@@ -142,7 +143,7 @@ fn a_release_waits_for_a_deferred_recall_only_if_the_part_rests_on_that_gauge() 
 
     let orders = ["A", "B"].map(|part| site.order(&[release(part)]));
     let input = TickInput { deferred: early.iter().cloned().collect(), ..input(orders.to_vec()) };
-    assert_eq!(gists(&plant.tick(input).unwrap().answers), ["waiting", "accepted"]);
+    assert_eq!(gists(&plant.as_plant().tick(input).unwrap().answers), ["waiting", "accepted"]);
     assert_eq!(read(&plant, "A")["measurements"]["C1"]["count"], 1, "no void names a recall that is only deferred");
 
     send(&other, &plant);
@@ -151,7 +152,7 @@ fn a_release_waits_for_a_deferred_recall_only_if_the_part_rests_on_that_gauge() 
 
 /// As a running tablet does after a sync.
 fn hear(tablet: &Replica, now_ms: i64) {
-    tablet.hear_orders(tablet.store().snapshot().position(), now_ms);
+    tablet.as_tablet().hear_orders(tablet.store().snapshot().position(), now_ms);
 }
 
 #[test]
@@ -168,7 +169,7 @@ fn a_slow_clock_at_the_plant_brings_back_no_value_that_was_delivered_or_offline_
     let dated =
         |part, ms| by_gauge(part, &twinlaw_laws::time_text(twinlaw_history::entry::Time::saturating_from_unix_ms(ms)));
     let values = [dated("old file", NOW_MS - 1), dated("new file", NOW_MS), live("live")];
-    let warnings = loader.record(&lines(&values), None, NOW_MS + 60_000).unwrap().warnings;
+    let warnings = loader.as_tablet().record(&lines(&values), None, NOW_MS + 60_000).unwrap().warnings;
     assert_eq!(warnings.iter().filter(|it| it.contains("so the value is void")).count(), 1, "{warnings:?}");
 
     [&offline, &loader].into_iter().for_each(|tablet| _ = send(tablet, &plant));
@@ -191,7 +192,7 @@ fn a_tablets_clock_that_was_wrong_for_a_while_brings_back_no_old_file_and_voids_
         }
         let time = |ms| twinlaw_laws::time_text(twinlaw_history::entry::Time::saturating_from_unix_ms(ms));
         let values = [by_gauge("old", &time(NOW_MS - 1)), by_gauge("new", &time(NOW_MS))];
-        tablet.record(&lines(&values), None, NOW_MS + 600_000).unwrap();
+        tablet.as_tablet().record(&lines(&values), None, NOW_MS + 600_000).unwrap();
         send(&tablet, &plant);
         sweep(&plant, usize::MAX);
         assert_eq!(["old", "new"].map(|part| counting(&plant, part)), [0, 1], "{starts_ms:?}");
@@ -231,7 +232,7 @@ fn a_void_that_is_only_deferred_does_not_count_as_written() {
 
     let deferred = [deferred(&other, &plant, &before)].into_iter().collect();
     let input = TickInput { deferred, ..input(vec![site.order(&[release("A")])]) };
-    assert_eq!(gists(&plant.tick(input).unwrap().answers), ["waiting"]);
+    assert_eq!(gists(&plant.as_plant().tick(input).unwrap().answers), ["waiting"]);
     assert_eq!(counting(&plant, "A"), 0);
 }
 
@@ -251,8 +252,14 @@ fn a_lane_with_much_deferred_history_holds_up_no_voids() {
     let deferred = (0..20).map(next).collect();
     site.accept(&plant, &[recall("recall")]);
     let mut sweep = Sweep::default();
-    let order = std::iter::repeat_with(|| sweep.step(&plant).unwrap()).take(10).find_map(|swept| swept.order).unwrap();
-    assert_eq!(gists(&plant.tick(TickInput { deferred, ..input(vec![order]) }).unwrap().answers), ["accepted"]);
+    let order = std::iter::repeat_with(|| sweep.step(plant.as_plant()).unwrap())
+        .take(10)
+        .find_map(|swept| swept.order)
+        .unwrap();
+    assert_eq!(
+        gists(&plant.as_plant().tick(TickInput { deferred, ..input(vec![order]) }).unwrap().answers),
+        ["accepted"]
+    );
     assert_eq!(["A", "B"].map(|part| counting(&plant, part)), [0, 0]);
 }
 
@@ -264,20 +271,20 @@ fn a_lane_whose_voids_cannot_be_written_holds_up_no_other_and_is_not_forgotten()
     site.accept(&plant, &[recall("recall")]);
     let mut failing = Sweep::default();
     for order in 0..10 {
-        let Some(voids) = failing.step(&plant).unwrap().order else { continue };
+        let Some(voids) = failing.step(plant.as_plant()).unwrap().order else { continue };
         // As if each order with that part had got an error.
         if format!("{voids:?}").contains("bad") {
             failing.on_order_failed()
         } else {
             _ = tick(&plant, vec![voids])
         }
-        assert!(!plant.recalls().unwrap()[0].applied, "after {order} orders");
+        assert!(!plant.as_plant().recalls().unwrap()[0].applied, "after {order} orders");
     }
     assert_eq!(["bad", "good"].map(|part| counting(&plant, part)), [1, 0]);
 
     let plant = site.restart(plant);
     assert_eq!((sweep(&plant, usize::MAX), counting(&plant, "bad")), (1, 0));
-    assert!(plant.recalls().unwrap()[0].applied);
+    assert!(plant.as_plant().recalls().unwrap()[0].applied);
 }
 
 #[test]
@@ -296,11 +303,11 @@ fn a_damaged_pack_holds_up_no_other_lanes_voids_and_gets_its_own_once_it_is_mend
     deliver(&site, &plant, &[live("D")]);
     sweep(&plant, usize::MAX);
     assert_eq!(["A", "C", "D"].map(|part| counting(&plant, part)), [0; 3]);
-    assert!(!plant.recalls().unwrap()[0].applied);
+    assert!(!plant.as_plant().recalls().unwrap()[0].applied);
 
     plant.admit(&[pack]).unwrap();
     sweep(&plant, usize::MAX);
-    assert!(counting(&plant, "B") == 0 && plant.recalls().unwrap()[0].applied);
+    assert!(counting(&plant, "B") == 0 && plant.as_plant().recalls().unwrap()[0].applied);
 }
 
 #[test]
@@ -315,7 +322,7 @@ fn a_lane_that_is_owed_many_voids_gets_them_in_several_orders_after_other_lanes(
     site.accept(&plant, &Vec::from_iter((0..1100).map(|gauge| of(recall("recall"), gauge))));
     assert_eq!((sweep(&plant, 1), counting(&plant, "A"), counting(&plant, "B")), (1, 1100, 0));
     assert_eq!(sweep(&plant, usize::MAX), 2);
-    assert!(counting(&plant, "A") == 0 && plant.recalls().unwrap().iter().all(|recall| recall.applied));
+    assert!(counting(&plant, "A") == 0 && plant.as_plant().recalls().unwrap().iter().all(|recall| recall.applied));
 }
 
 #[test]
@@ -344,7 +351,7 @@ fn a_keyed_call_that_is_repeated_offline_after_a_restore_counts_once() {
     site.accept(&plant, &[revise("A")]);
     let call = lines(&[count("A"), measure("A", "3"), count("B"), count("A")]);
     for (life, now_ms) in [(&tablet, NOW_MS), (&restored, NOW_MS + 1)] {
-        assert!(!life.record(&call, Some("key"), now_ms).unwrap().repeated);
+        assert!(!life.as_tablet().record(&call, Some("key"), now_ms).unwrap().repeated);
         send(life, &plant);
     }
     fetch(&restored, &plant, &["A", "B"]);
@@ -366,7 +373,7 @@ fn the_only_recall_is_put_back_from_a_void_that_outlived_it_also_after_a_crash()
     adopt(&plant, &lost, &["A"]);
     let plant = site.restart(plant);
     sweep(&plant, usize::MAX);
-    assert_eq!((plant.recalls().unwrap(), counting(&plant, "B")), (lost.recalls().unwrap(), 0));
+    assert_eq!((plant.as_plant().recalls().unwrap(), counting(&plant, "B")), (lost.as_plant().recalls().unwrap(), 0));
 }
 
 #[test]
@@ -404,7 +411,7 @@ fn a_deferred_recall_that_is_cleared_for_a_part_stops_only_the_others() {
     );
     let orders = ["A", "B"].map(|part| site.order(&[release(part)]));
     let input = TickInput { deferred: [suffix].into_iter().collect(), ..input(orders.to_vec()) };
-    assert_eq!(gists(&plant.tick(input).unwrap().answers), ["accepted", "waiting"]);
+    assert_eq!(gists(&plant.as_plant().tick(input).unwrap().answers), ["accepted", "waiting"]);
 }
 
 #[test]
@@ -419,8 +426,11 @@ fn a_tablet_remembers_when_it_heard_of_more_ends_than_its_notes_could_hold() {
     fetch(&tablet, &plant, &[RECALLS]);
     hear(&tablet, NOW_MS);
     let tablet = site.restart(tablet);
-    let warnings =
-        tablet.record(&lines(&[by_gauge("A", "2027-01-15T08:00:01Z")]), None, NOW_MS + 60_000).unwrap().warnings;
+    let warnings = tablet
+        .as_tablet()
+        .record(&lines(&[by_gauge("A", "2027-01-15T08:00:01Z")]), None, NOW_MS + 60_000)
+        .unwrap()
+        .warnings;
     assert!(warnings.iter().all(|it| !it.contains("void")), "{warnings:?}");
 }
 
@@ -431,7 +441,7 @@ fn a_repeated_call_is_warned_of_what_failed_or_was_void_when_it_was_saved() {
     site.accept(&plant, &[revise("A"), revise("B"), recall("recall")]);
     fetch(&tablet, &plant, &["A", "B", RECALLS]);
     let (restored, call) = (site.copy(&tablet), lines(&[measure("A", "3"), measure("A", "1.5"), live("B")]));
-    let warnings = |life: &Replica| life.record(&call, Some("key"), NOW_MS).unwrap().warnings;
+    let warnings = |life: &Replica| life.as_tablet().record(&call, Some("key"), NOW_MS).unwrap().warnings;
     let first = warnings(&tablet);
     assert_eq!((first.len(), &warnings(&tablet)), (2, &first));
 
@@ -466,7 +476,7 @@ fn a_dated_value_follows_a_void_a_rework_or_a_releases_end_only_from_when_its_ta
         let parts = ["void", "rework", "end"];
         site.accept(&plant, &parts.map(revise));
         let earlier = lines(&[measure("rework", "3"), measure("end", "1.5")]);
-        let failure = tablet.record(&earlier, None, NOW_MS - 7_200_000).unwrap().ids[0];
+        let failure = tablet.as_tablet().record(&earlier, None, NOW_MS - 7_200_000).unwrap().ids[0];
         send(&tablet, &plant);
         let line = json!({ "characteristic": "C1", "upper": "4" });
         let steps = [
@@ -486,7 +496,7 @@ fn a_dated_value_follows_a_void_a_rework_or_a_releases_end_only_from_when_its_ta
         let at = twinlaw_laws::time_text(twinlaw_history::entry::Time::saturating_from_unix_ms(NOW_MS + taken_ms));
         let mut values = parts.map(|part| by_gauge(part, &at));
         values[2]["value"] = "3".into();
-        let warnings = tablet.record(&lines(&values), None, NOW_MS + 60_000).unwrap().warnings;
+        let warnings = tablet.as_tablet().record(&lines(&values), None, NOW_MS + 60_000).unwrap().warnings;
         assert_eq!(warnings.len(), if taken_ms < 0 { 3 } else { 0 }, "{warnings:?}");
         send(&tablet, &plant);
         assert_eq!(gists(&tick(&plant, parts.map(|part| site.order(&[release(part)])).to_vec())), statuses);
@@ -500,7 +510,7 @@ fn a_value_that_a_held_recall_will_void_finishes_no_work() {
     site.accept(&plant, &[revise("P"), recall("recall")]);
     fetch(&tablet, &plant, &["P", RECALLS]);
     let query = WorkQuery { parts: Some(["P".to_owned()].into()), after: String::new(), limit: 1 };
-    let to_do = || json!(tablet.work(&Default::default(), &query).unwrap().parts[0].to_do);
+    let to_do = || json!(tablet.as_tablet().work(&Default::default(), &query).unwrap().parts[0].to_do);
     assert!(!tablet.awaits_a_recall("P", false));
     record(&tablet, &[live("P")]);
     assert_eq!(to_do(), json!([{ "characteristic": "C1", "sample": null, "why": "voided" }]));

@@ -16,7 +16,7 @@ fn held(node: &Replica) -> BTreeSet<EntryId> {
 }
 
 fn call(tablet: &Replica, index: usize) -> Result<Recorded> {
-    tablet.record(&lines(&[count("A"), count("B"), count("A")]), Some(&format!("call-{index}")), NOW_MS)
+    tablet.as_tablet().record(&lines(&[count("A"), count("B"), count("A")]), Some(&format!("call-{index}")), NOW_MS)
 }
 
 /// Records and seals, with a journal so small that it also seals by itself. `between` runs after each step.
@@ -25,7 +25,7 @@ fn shift(tablet: &Node, between: impl Fn()) -> Vec<Option<Vec<EntryId>>> {
         let ids = call(tablet, index).ok().map(|recorded| recorded.ids);
         between();
         if index % 7 == 6 {
-            drop(tablet.seal(Vec::new()));
+            drop(tablet.as_tablet().seal(Vec::new()));
             between();
         }
         ids
@@ -97,7 +97,7 @@ fn a_full_disk_is_an_error_and_not_an_acknowledgement() {
     let tablet = Site::new().tablet();
     call(&tablet, 0).unwrap();
     tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
-    let error = tablet.record(&lines(&vec![count("A"); 100_000]), None, NOW_MS).unwrap_err();
+    let error = tablet.as_tablet().record(&lines(&vec![count("A"); 100_000]), None, NOW_MS).unwrap_err();
     assert_eq!((error.status(), tablet.entries(), &read(&tablet, "A")["entries"]), (507, 3, &2.into()));
     tablet.disk.heal();
     assert!(!call(&tablet, 1).unwrap().repeated);
@@ -107,19 +107,19 @@ fn a_full_disk_is_an_error_and_not_an_acknowledgement() {
 fn a_shift_sealed_at_the_size_limit_is_closed_before_it_travels() {
     let site = Site::new();
     let mut tablet = small_tablet(&site);
-    tablet.set_connected(true);
+    tablet.as_tablet().set_connected(true);
     record(&tablet, &vec![count("A"); 60]);
     assert_eq!(tablet.unsealed_entries(), 60);
-    tablet.set_connected(false);
+    tablet.as_tablet().set_connected(false);
     record(&tablet, &[count("A")]);
     tablet = site.restart(tablet);
     let more = |tablet: &Replica| {
         let packs = tablet.store().snapshot().missing(&[(tablet.identity().id(), Vec::new())]);
         packs.map(|pack| pack.unwrap().more).collect::<Vec<_>>()
     };
-    assert_eq!((tablet.unsealed_entries(), tablet.needs_seal(), more(&tablet)), (0, true, vec![true]));
-    tablet.seal(Vec::new()).unwrap().unwrap();
-    assert_eq!((tablet.needs_seal(), more(&tablet)), (false, vec![true, false]));
+    assert_eq!((tablet.unsealed_entries(), tablet.as_tablet().needs_seal(), more(&tablet)), (0, true, vec![true]));
+    tablet.as_tablet().seal(Vec::new()).unwrap().unwrap();
+    assert_eq!((tablet.as_tablet().needs_seal(), more(&tablet)), (false, vec![true, false]));
 }
 
 #[test]
@@ -154,7 +154,7 @@ fn a_branch_that_was_left_open_goes_on_before_a_longer_one() {
     let other_life = site.copy(&tablet);
     for _ in 0..3 {
         record(&other_life, &[count("B")]);
-        other_life.seal(Vec::new()).unwrap();
+        other_life.as_tablet().seal(Vec::new()).unwrap();
     }
     record(&tablet, &vec![count("A"); 60]);
     send(&other_life, &tablet);
@@ -181,7 +181,7 @@ fn a_backup_has_all_that_was_acknowledged() {
     let (tablet, other) = (small_tablet(&site), site.tablet());
     let acknowledged = shift(&tablet, || {});
     assert!(tablet.unsealed_entries() > 0);
-    tablet.set_work_list(WorkList::Parts(["A".to_owned()].into())).unwrap();
+    tablet.as_tablet().set_work_list(WorkList::Parts(["A".to_owned()].into())).unwrap();
     tablet.set_note("peer", Some(b"address")).unwrap();
     record(&other, &[count("C")]);
     let carried = offer(&other, &tablet);
@@ -202,12 +202,12 @@ fn a_repeat_of_a_call_whose_patches_damage_took_is_told_what_to_do() {
     let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(1));
     let (tablet, text) = (site.tablet(), String::from_iter((0..5000).map(|_| rng.alphanumeric())));
     let body = lines(&[serde_json::json!({"kind": "note", "part": "A", "text": text})]);
-    tablet.record(&body, Some("key"), NOW_MS).unwrap();
-    tablet.seal(Vec::new()).unwrap();
+    tablet.as_tablet().record(&body, Some("key"), NOW_MS).unwrap();
+    tablet.as_tablet().seal(Vec::new()).unwrap();
     tablet.disk.lose_parity();
     tablet.disk.lose("log.v1.000000000000", 2048..2560, false);
     let tablet = site.restart(tablet);
-    let error = tablet.record(&body, Some("key"), NOW_MS).unwrap_err();
+    let error = tablet.as_tablet().record(&body, Some("key"), NOW_MS).unwrap_err();
     assert!(error.kind() == Code::BasisNotHeld && error.to_string().contains("under a new key"), "{error}");
-    assert!(!tablet.record(&body, Some("new key"), NOW_MS).unwrap().repeated);
+    assert!(!tablet.as_tablet().record(&body, Some("new key"), NOW_MS).unwrap().repeated);
 }

@@ -3,6 +3,7 @@
 use crate::site::*;
 use serde_json::json;
 use std::sync::Arc;
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{Code, Recovery, Replica};
 use twinlaw_store::{Disk, Loss, MemoryDisk, Overlay};
 
@@ -19,7 +20,7 @@ pub fn noise(part: &str) -> serde_json::Value {
 fn used_tablet(site: &Site) -> Node {
     let (tablet, other) = (site.tablet(), site.tablet());
     record(&tablet, &[noise("sealed")]);
-    tablet.seal(Vec::new()).unwrap();
+    tablet.as_tablet().seal(Vec::new()).unwrap();
     record(&tablet, &[noise("unsealed")]);
     record(&other, &[noise("carried")]);
     tablet.store().shelf().put(&[&offer(&other, &tablet)]).unwrap();
@@ -42,7 +43,7 @@ fn remove_every_trace(disk: &MemoryDisk, place: &str) {
 }
 
 fn open(node: &Node, disk: Arc<dyn Disk>) -> twinlaw_runtime::Result<Replica> {
-    Replica::open(disk, node.identity().clone(), 99, node.options.clone())
+    twinlaw_runtime::open_replica(disk, node.identity().clone(), 99, node.options.clone())
 }
 
 fn places(replica: &Replica) -> Vec<String> {
@@ -56,7 +57,7 @@ fn a_cut_that_takes_what_a_cursor_saw_in_the_journal_makes_it_stale_after_any_re
     record(&tablet, &[noise("lost")]);
     let cursor = tablet.changes(None, 9).unwrap().cursor;
     let tablet = site.restart(tablet);
-    tablet.seal(Vec::new()).unwrap();
+    tablet.as_tablet().seal(Vec::new()).unwrap();
     let tablet = site.restart(tablet);
     assert!(tablet.changes(Some(&cursor), 9).is_ok());
 
@@ -137,7 +138,7 @@ fn a_small_file_that_cannot_be_read_is_a_loss_until_that_is_accepted() {
     {
         let site = Site::new();
         let tablet = used_tablet(&site);
-        tablet.set_work_list(twinlaw_runtime::WorkList::All).unwrap();
+        tablet.as_tablet().set_work_list(twinlaw_runtime::WorkList::All).unwrap();
         tablet.disk.lose(file, 0..usize::MAX, false);
         is_gone.then(|| tablet.disk.remove(file).unwrap());
         let tablet = site.restart(site.copy(&tablet));
@@ -214,9 +215,11 @@ fn a_refused_write_is_undone_once_the_disk_works_with_no_other_write() {
         record(&tablet, &[count("P")]);
         let entries = [plant.entries(), tablet.entries()];
         [&plant, &tablet].iter().for_each(|node| node.disk.fail_after(operations));
-        let lifted =
-            plant.tick(input(vec![site.order(&[lift("P", "H")])])).is_ok_and(|it| gist(&it.answers[0]) == "accepted");
-        let counted = tablet.record(&lines(&[count("P")]), None, NOW_MS).is_ok();
+        let lifted = plant
+            .as_plant()
+            .tick(input(vec![site.order(&[lift("P", "H")])]))
+            .is_ok_and(|it| gist(&it.answers[0]) == "accepted");
+        let counted = tablet.as_tablet().record(&lines(&[count("P")]), None, NOW_MS).is_ok();
         for (node, is_acknowledged, before) in [(plant, lifted, entries[0]), (tablet, counted, entries[1])] {
             node.disk.heal();
             if node.can_rest() {
@@ -240,7 +243,7 @@ fn a_tablet_delivers_its_journal_though_nothing_of_its_log_or_shelf_can_be_read(
         names(&tablet.disk, &format!("{place}.v")).iter().for_each(|name| tablet.disk.lose(name, 0..usize::MAX, false));
         let tablet = site.copy(&tablet);
         assert!(places(&tablet).iter().all(|lost| lost == place) && !places(&tablet).is_empty());
-        tablet.seal(Vec::new()).unwrap();
+        tablet.as_tablet().seal(Vec::new()).unwrap();
         send(&tablet, &plant);
         assert_eq!(trail(&plant, "unsealed").len(), 1);
     }

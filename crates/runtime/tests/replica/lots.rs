@@ -89,9 +89,12 @@ fn a_field_that_is_still_spreading_or_a_recall_that_is_only_deferred_stops_a_rel
     let releases =
         || TickInput { unsettled: unsettled.clone(), ..input(["A", "B"].map(|it| site.order(&[release(it)])).into()) };
     let deferred = [deferred(&other, &plant, &before)].into_iter().collect();
-    assert_eq!(gists(&plant.tick(TickInput { deferred, ..releases() }).unwrap().answers), ["waiting", "accepted"]);
+    assert_eq!(
+        gists(&plant.as_plant().tick(TickInput { deferred, ..releases() }).unwrap().answers),
+        ["waiting", "accepted"]
+    );
     send(&other, &plant);
-    assert_eq!(gists(&plant.tick(releases()).unwrap().answers), ["open-hold", "accepted"]);
+    assert_eq!(gists(&plant.as_plant().tick(releases()).unwrap().answers), ["open-hold", "accepted"]);
 }
 
 #[test]
@@ -125,7 +128,7 @@ fn a_dry_run_gives_every_blocker_of_every_step_and_writes_nothing() {
     site.accept(&plant, &[of_heat("recall")]);
     let (frontier, order) =
         (plant.history_hash().unwrap(), site.order(&[release("A"), lift("B", "H"), release("B"), release("C")]));
-    let run = plant.dry_run(&order, NOW_MS).unwrap();
+    let run = plant.as_plant().dry_run(&order, NOW_MS).unwrap();
     let expected = [
         ("A", "open-hold", 1),
         ("A", "open-finding", 12),
@@ -140,11 +143,11 @@ fn a_dry_run_gives_every_blocker_of_every_step_and_writes_nothing() {
     let order = keyed("once", &[lift("A", "H"), hold("new", "H")]);
     let changes =
         json!([{ "part": "A", "from": "held", "to": "nonconforming" }, { "part": "new", "from": null, "to": "held" }]);
-    assert_eq!(json!(plant.dry_run(&order, NOW_MS).unwrap().changes), changes);
+    assert_eq!(json!(plant.as_plant().dry_run(&order, NOW_MS).unwrap().changes), changes);
     tick(&plant, vec![order.clone()]);
-    let again = plant.dry_run(&order, NOW_MS).unwrap();
+    let again = plant.as_plant().dry_run(&order, NOW_MS).unwrap();
     assert_eq!((again.would_be, again.repeated, again.changes), ("accepted", true, Vec::new()));
-    assert_eq!(plant.dry_run(&keyed("once", &[release("A")]), NOW_MS).unwrap_err().kind(), Code::KeyReused);
+    assert_eq!(plant.as_plant().dry_run(&keyed("once", &[release("A")]), NOW_MS).unwrap_err().kind(), Code::KeyReused);
 }
 
 #[test]
@@ -159,7 +162,7 @@ fn a_lot_that_an_order_states_holds_its_part_only_if_that_is_accepted_as_its_dry
     assert_eq!(statuses(&plant, ["P"]), ["released"]);
 
     let order = site.order(&[hot(install("P", "A"))]);
-    let foretold = json!(plant.dry_run(&order, NOW_MS).unwrap().changes);
+    let foretold = json!(plant.as_plant().dry_run(&order, NOW_MS).unwrap().changes);
     assert_eq!(foretold, json!([{ "part": "P", "from": "released", "to": "escape" }]));
     tick(&plant, vec![order]);
     assert_eq!(statuses(&plant, ["P"]), ["escape"]);
@@ -174,7 +177,7 @@ fn a_dry_run_gives_the_same_blockers_before_and_after_its_part_is_read() {
     let site = Site::new();
     let plant = site.plant();
     deliver(&site, &plant, &vec![measure("P", "1.5"); 3]);
-    let try_it = || plant.dry_run(&keyed("k", &[release("P")]), NOW_MS).unwrap();
+    let try_it = || plant.as_plant().dry_run(&keyed("k", &[release("P")]), NOW_MS).unwrap();
     let first = try_it();
     assert_eq!(blockers(&first), [("P", "no-revision", 0), ("P", "unjudged-value", 1)]);
     read(&plant, "P");
@@ -193,7 +196,7 @@ fn a_value_and_its_companion_are_void_at_a_tablet_that_holds_the_recall_of_eithe
             let [mut companion, mut value] = [(); 2].map(|()| measure("P", "1.5"));
             (companion["further"], companion["gauge"], value["gauge"]) = ("gauge".into(), further.into(), own.into());
             is_read.then(|| read(&tablet, "P"));
-            let recorded = tablet.record(&lines(&[companion, value]), None, NOW_MS).unwrap();
+            let recorded = tablet.as_tablet().record(&lines(&[companion, value]), None, NOW_MS).unwrap();
             assert_eq!(json!(recorded.verdicts), json!([verdict, verdict]));
             assert_eq!(recorded.concerns.len(), if verdict == "void" { 2 } else { 0 });
         }
@@ -289,7 +292,7 @@ fn a_hold_that_is_owed_spoils_an_expect_in_a_dry_run_too() {
     step["expect"] = read(&plant, "A")["basis"].take();
     site.accept(&plant, &[of_heat("recall")]);
     let order = site.order(&[step]);
-    assert_eq!(blockers(&plant.dry_run(&order, NOW_MS).unwrap())[0].1, "changed");
+    assert_eq!(blockers(&plant.as_plant().dry_run(&order, NOW_MS).unwrap())[0].1, "changed");
     assert_eq!(gists(&tick(&plant, vec![order])), ["changed"]);
 }
 

@@ -3,6 +3,7 @@
 mod answers;
 mod delivering;
 mod excerpts;
+mod export_files;
 mod exports;
 mod floor;
 mod gauges;

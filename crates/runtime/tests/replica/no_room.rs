@@ -11,7 +11,7 @@ fn start_on_a_full_disk(site: &Site, node: &Node) -> Replica {
     node.disk.reserve(0).unwrap();
     node.disk.set_capacity(Some(node.disk.used_bytes()));
     let started =
-        Replica::start(Arc::new(node.disk.clone()), node.identity().clone(), site.next(), node.options.clone());
+        start_replica(Arc::new(node.disk.clone()), node.identity().clone(), site.next(), node.options.clone());
     started.inspect(|replica| replica.set_ready(true)).unwrap()
 }
 
@@ -36,8 +36,11 @@ fn a_tablet_delivers_each_patch_once_and_acknowledges_nothing_that_only_memory_h
             assert!(life.want_of_room().is_some() && !life.losses().unwrap().is_empty() && !life.store().is_stuck());
             // Room that appears is of use only to the next start.
             tablet.disk.set_capacity(Some(1 << 30));
-            assert_eq!(life.record(&lines(&[count("A")]), None, NOW_MS).unwrap_err().kind(), Code::DiskFull);
-            assert!(life.set_work_list(WorkList::All).is_err() && life.store().is_stuck());
+            assert_eq!(
+                life.as_tablet().record(&lines(&[count("A")]), None, NOW_MS).unwrap_err().kind(),
+                Code::DiskFull
+            );
+            assert!(life.as_tablet().set_work_list(WorkList::All).is_err() && life.store().is_stuck());
         }
         check(&site.restart(tablet));
     }
@@ -57,7 +60,7 @@ fn a_plant_with_no_index_reads_what_is_on_both_sides_of_the_damage_and_takes_no_
     let life = start_on_a_full_disk(&site, &plant);
     assert_eq!(["A", "C"].map(|part| read(&life, part)["status"].clone()), ["held", "held"]);
     assert!(life.store().losses_found() > 0);
-    let ticked = life.tick(input(vec![site.order(&[hold("D", "H")])]));
+    let ticked = life.as_plant().tick(input(vec![site.order(&[hold("D", "H")])]));
     assert!(ticked.is_err_and(|error| error.kind() == Code::DiskFull));
     assert_eq!(site.restart(plant).entries(), life.entries());
 }
@@ -76,10 +79,7 @@ fn patches_that_left_from_memory_keep_their_ids_though_a_failed_start_then_cuts_
         let (file, at) = if loses_header { (JOURNAL, first) } else { (LOG, middle) };
         tablet.disk.lose(file, at..at + 512, false);
         let memory = Arc::new(StandIn::new(Arc::new(tablet.disk.clone())));
-        deliver(
-            &Replica::open(memory, tablet.identity().clone(), site.next(), tablet.options.clone()).unwrap(),
-            &plant,
-        );
+        deliver(&open_replica(memory, tablet.identity().clone(), site.next(), tablet.options.clone()).unwrap(), &plant);
         drop(RecordFile::open(Arc::new(tablet.disk.clone()), "journal").unwrap());
         let names = tablet.disk.list().unwrap();
         names.iter().filter(|it| it.starts_with("damaged-journal")).for_each(|it| tablet.disk.remove(it).unwrap());

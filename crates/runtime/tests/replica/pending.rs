@@ -6,7 +6,7 @@ use twinlaw_runtime::*;
 use twinlaw_store::Appended;
 
 fn append(plant: &Replica, order: WaitingOrder) -> (&'static str, Appended) {
-    let (output, appended) = plant.append_tick(input(vec![order])).unwrap();
+    let (output, appended) = plant.as_plant().append_tick(input(vec![order])).unwrap();
     (gist(&output.answers[0]), appended)
 }
 
@@ -73,7 +73,7 @@ fn no_tick_is_acknowledged_or_shown_once_another_program_has_taken_the_log_away(
         let (before, (_, pending)) = (read(&plant, "A"), append(&plant, site.order(&[hold("A", "H")])));
         plant.disk.take_away(&plant.disk.locate("log", u64::MAX >> 16).0);
         assert!(plant.await_durable(&pending).unwrap_err().to_string().contains("removed or replaced"));
-        assert!(plant.tick(input(vec![site.order(&[hold("A", "I")])])).is_err());
+        assert!(plant.as_plant().tick(input(vec![site.order(&[hold("A", "I")])])).is_err());
         assert_eq!(read(&plant, "A"), before);
     }
 }

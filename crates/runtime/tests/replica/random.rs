@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use twinlaw_history::{Hash, Role};
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::*;
 use twinlaw_store::LogPosition;
 
@@ -62,7 +63,7 @@ impl Day {
         let [kept_up, afresh] = [&self.plants[plant], &self.site.copy(&self.plants[plant])].map(|node| {
             let (unsettled, joins) = (self.unsettled[plant].clone(), PARTS.map(String::from).into());
             let start = node.store().snapshot().position();
-            let output = node.tick(TickInput { unsettled, joins, ..input(orders.clone()) }).unwrap();
+            let output = node.as_plant().tick(TickInput { unsettled, joins, ..input(orders.clone()) }).unwrap();
             // Ids of new runs differ between two starts, so runs are compared by where they stand.
             let snapshot = node.store().snapshot();
             let first_parents = PARTS.map(|part| {

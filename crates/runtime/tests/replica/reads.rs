@@ -77,7 +77,7 @@ fn reads_at_earlier_bases_of_a_long_lane_are_right_in_any_order() {
 fn a_frontier_file_gives_the_same_readings_later_and_elsewhere() {
     let site = Site::new();
     let (plant, far, tablet, follower) = (site.plant(), site.plant(), site.tablet(), site.tablet());
-    follower.set_work_list(WorkList::All).unwrap();
+    follower.as_tablet().set_work_list(WorkList::All).unwrap();
     site.accept(&plant, &[revise("A")]);
     send(&plant, &follower);
     assert_eq!(follower.history_hash().unwrap(), plant.history_hash().unwrap());
@@ -112,7 +112,7 @@ fn work_list_nodes_with_the_same_lanes_have_one_hash() {
     assert_ne!(one.history_hash().unwrap(), two.history_hash().unwrap());
     record(&one, &[count("A"), count("C")]);
     let unsealed = one.history_hash().unwrap();
-    one.seal(Vec::new()).unwrap();
+    one.as_tablet().seal(Vec::new()).unwrap();
     fetch(&two, &one, &["A", "C"]);
     assert_eq!(two.history_hash().unwrap(), unsealed);
     assert_eq!(site.restart(one).history_hash().unwrap(), unsealed);
@@ -123,9 +123,9 @@ fn a_tablet_that_gave_up_its_list_names_the_lanes_whose_packs_it_lacks() {
     let site = Site::new();
     let (plant, other, tablet) = (site.plant(), site.plant(), site.tablet());
     site.accept(&plant, &[hold("A", "H")]);
-    tablet.set_work_list(WorkList::Parts(["A".to_owned()].into())).unwrap();
+    tablet.as_tablet().set_work_list(WorkList::Parts(["A".to_owned()].into())).unwrap();
     fetch(&tablet, &plant, &["A"]);
-    tablet.set_work_list(WorkList::All).unwrap();
+    tablet.as_tablet().set_work_list(WorkList::All).unwrap();
     let tablet = site.restart(tablet);
     site.accept(&other, &[hold("B", "H")]);
     send(&other, &tablet);
@@ -312,7 +312,7 @@ fn the_cache_comes_back_to_its_bound_and_a_larger_lane_still_reads() {
     (0..2).for_each(|_| tablet.rest());
     assert!((BOUND_BYTES / 2..=BOUND_BYTES).contains(&tablet.cached_lanes().1));
     record(&tablet, &vec![measure("giant", "1"); 20_000]);
-    tablet.seal(Vec::new()).unwrap();
+    tablet.as_tablet().seal(Vec::new()).unwrap();
     record(&tablet, &[measure("giant", "2")]);
     assert_eq!(read(&tablet, "giant")["measurements"]["C1"]["count"], 20_001);
 }

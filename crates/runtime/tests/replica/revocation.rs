@@ -4,7 +4,7 @@ use twinlaw_history::{Decree, Item, Tip, Trusted, WriterId, seal_suffix};
 use twinlaw_runtime::*;
 
 fn orders_beyond(plant: &Replica, writer: WriterId, trusted: &Trusted) -> Vec<WaitingOrder> {
-    let found = plant.revocation_orders(&[Decree::revoking(writer, trusted.clone())]);
+    let found = plant.as_plant().revocation_orders(&[Decree::revoking(writer, trusted.clone())]);
     assert!(found.trouble.is_none());
     found.orders
 }
@@ -24,7 +24,7 @@ fn every_plant_voids_the_same_measurements_once() {
     let trusted = record(&tablet, &[measure("A", "1.1"), measure("C", "1.1")]);
     // A life from before the last trusted seal seals the trusted patches again, after it.
     let restored = site.copy(&tablet);
-    let (writer, last) = (tablet.identity().id(), Some(tablet.seal(Vec::new()).unwrap().unwrap().tip));
+    let (writer, last) = (tablet.identity().id(), Some(tablet.as_tablet().seal(Vec::new()).unwrap().unwrap().tip));
     let correction = json!({ "kind": "correct", "part": "C", "target": trusted[1], "text": "oops", "value": "1.9" });
     record(&tablet, &[measure("A", "1.2"), count("B"), correction]);
     record(&restored, &[measure("A", "1.3")]);
@@ -100,7 +100,7 @@ fn what_may_lead_up_to_a_trusted_seal_that_never_comes_is_held_and_not_voided() 
     let (writer, wiped) = (tablet.identity().id(), site.copy(&tablet));
     let lost = ["A", "B"].map(|part| {
         record(&tablet, &[measure(part, "1.1")]);
-        tablet.seal(Vec::new()).unwrap().unwrap().tip
+        tablet.as_tablet().seal(Vec::new()).unwrap().unwrap().tip
     });
     for part in ["lower", "level"] {
         record(&wiped, &[measure(part, "1.1")]);
@@ -132,7 +132,7 @@ fn a_part_whose_tags_or_counters_a_revoked_tablet_changed_is_held() {
     let (plant, tablet) = (site.plant(), site.tablet());
     let tag = |kind: &str, part: &str| json!({ "kind": kind, "part": part, "tag": "suspect" });
     record(&tablet, &[tag("tag", "untagged")]);
-    let last = tablet.seal(Vec::new()).unwrap().unwrap().tip;
+    let last = tablet.as_tablet().seal(Vec::new()).unwrap().unwrap().tip;
     let note = json!({ "kind": "note", "part": "noted", "text": "seen" });
     record(&tablet, &[tag("untag", "untagged"), tag("tag", "tagged"), count("counted"), note]);
     send(&tablet, &plant);
@@ -150,7 +150,7 @@ fn a_damaged_pack_stops_the_voids_of_no_other() {
     });
     plant.disk.scribble("log", packs[0].start.0 + 200..packs[0].start.0 + 202);
     let decrees = [&first, &second].map(|tablet| Decree::Revoke { writer: tablet.identity().id(), last: None });
-    let found = plant.revocation_orders(&decrees);
+    let found = plant.as_plant().revocation_orders(&decrees);
     assert_eq!(found.trouble.map(|error| error.kind()), Some(Code::Damaged));
     assert_eq!(gists(&tick(&plant, found.orders)), ["accepted"; 2]);
     assert_eq!(["after it", "of another"].map(|part| counted(&plant, part)), [false; 2]);
@@ -170,7 +170,7 @@ fn a_gauge_whose_recall_a_revoked_plant_ended_is_recalled_anew() {
     assert_eq!(gists(&tick(&plant, orders_after(&plant, writer, None))), ["accepted"]);
     assert_eq!(ids(&orders_after(&plant, writer, None)), []);
 
-    tablet.set_work_list(WorkList::All).unwrap();
+    tablet.as_tablet().set_work_list(WorkList::All).unwrap();
     send(&plant, &tablet);
     let by = |part: &str, gauge: &str| json!({ "kind": "measure", "part": part, "characteristic": "C1", "value": "1.5", "gauge": gauge });
     record(&tablet, &[by("A", "G"), by("B", "sound")]);
@@ -220,12 +220,15 @@ fn a_recall_that_a_trusted_plant_also_ended_strikes_only_what_came_before_that_e
     site.accept(&plant, &[step("recall"), revise("early"), revise("late")]);
     send(&plant, &revoked);
     site.accept(&revoked, &[step("end-recall")]);
-    plant.tick(TickInput { now_ms: NOW_MS + 2_000, ..input(vec![site.order(&[step("end-recall")])]) }).unwrap();
+    plant
+        .as_plant()
+        .tick(TickInput { now_ms: NOW_MS + 2_000, ..input(vec![site.order(&[step("end-recall")])]) })
+        .unwrap();
     send(&revoked, &plant);
     fetch(&tablet, &plant, &[twinlaw_laws::RECALLS]);
     for (part, now_ms) in [("early", NOW_MS + 1_000), ("late", NOW_MS + 3_000)] {
         let value = json!({ "kind": "measure", "part": part, "characteristic": "C1", "value": "1.5", "gauge": "G" });
-        tablet.record(&lines(&[value]), None, now_ms).unwrap();
+        tablet.as_tablet().record(&lines(&[value]), None, now_ms).unwrap();
     }
     send(&tablet, &plant);
     let writer = revoked.identity().id();
@@ -235,7 +238,7 @@ fn a_recall_that_a_trusted_plant_also_ended_strikes_only_what_came_before_that_e
     assert_eq!(gists(&tick(&plant, releases.to_vec())), ["waiting"; 2]);
     assert_eq!(gists(&tick(&plant, orders_after(&plant, writer, None))), ["accepted"]);
     assert_eq!(gists(&tick(&plant, releases.to_vec())), ["missing-measurement", "accepted"]);
-    assert!(plant.recalls().unwrap().iter().all(|recall| recall.ended.is_some()));
+    assert!(plant.as_plant().recalls().unwrap().iter().all(|recall| recall.ended.is_some()));
 }
 
 #[test]
@@ -246,12 +249,15 @@ fn no_clock_keeps_a_value_that_followed_only_a_revoked_plants_end() {
     site.accept(&plant, &[step("recall"), revise("early"), revise("late")]);
     send(&plant, &revoked);
     site.accept(&revoked, &[step("end-recall")]);
-    plant.tick(TickInput { now_ms: NOW_MS - 60_000, ..input(vec![site.order(&[step("end-recall")])]) }).unwrap();
+    plant
+        .as_plant()
+        .tick(TickInput { now_ms: NOW_MS - 60_000, ..input(vec![site.order(&[step("end-recall")])]) })
+        .unwrap();
     send(&revoked, &plant);
     for (part, source) in [("early", &revoked), ("late", &plant)] {
         fetch(&tablet, source, &[twinlaw_laws::RECALLS]);
         let value = json!({ "kind": "measure", "part": part, "characteristic": "C1", "value": "1.5", "gauge": "G" });
-        tablet.record(&lines(&[value]), None, NOW_MS + 1_000).unwrap();
+        tablet.as_tablet().record(&lines(&[value]), None, NOW_MS + 1_000).unwrap();
     }
     send(&tablet, &plant);
     let writer = revoked.identity().id();
@@ -270,15 +276,15 @@ fn nothing_is_released_on_what_may_not_lead_up_to_a_trusted_seal_that_has_not_co
         site.accept(&plant, &[revise("forked"), revise("other")]);
         let tips = ["A", "B"].map(|part| {
             record(&tablet, &[measure(part, "1.5")]);
-            tablet.seal(Vec::new()).unwrap().unwrap().tip
+            tablet.as_tablet().seal(Vec::new()).unwrap().unwrap().tip
         });
         for (life, part) in [(&fork, "forked"), (&sound, "other")] {
             record(life, &[measure(part, "1.5")]);
-            life.seal(Vec::new()).unwrap();
+            life.as_tablet().seal(Vec::new()).unwrap();
             if is_adopted { adopt(&plant, life, &[part]) } else { _ = send(life, &plant) }
         }
         revoke_after(&site, &plant, writer, Some(tips[1]));
-        assert_eq!(ids(&plant.search_for_revoked_entries().orders), []);
+        assert_eq!(ids(&plant.as_plant().search_for_revoked_entries().orders), []);
         let releases = ["forked", "other"].map(|part| site.order(&[release(part)]));
         assert_eq!(gists(&tick(&plant, releases.to_vec())), ["deferred", "accepted"]);
 
@@ -287,7 +293,7 @@ fn nothing_is_released_on_what_may_not_lead_up_to_a_trusted_seal_that_has_not_co
         } else {
             revoke(&site, &plant, writer)
         }
-        tick(&plant, plant.search_for_revoked_entries().orders);
+        tick(&plant, plant.as_plant().search_for_revoked_entries().orders);
         assert_eq!(gists(&tick(&plant, releases[..1].to_vec())), ["missing-measurement"]);
     }
 }

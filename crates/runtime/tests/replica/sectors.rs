@@ -56,7 +56,7 @@ fn lose_each_sector(site: &Site, sound: &Node, go_on: impl Fn(&Replica)) {
                 let node = running.unwrap_or_else(|| open(&disk));
                 assert!(holdings(&node) == expected);
                 assert_eq!((node.store().recovery().cut_at, node.store().damage()), (None, Vec::new()));
-                assert_eq!(node.journal_losses().unwrap(), [""; 0]);
+                assert_eq!(Recovery::of(&node).unwrap().journal, [""; 0]);
                 go_on(&node);
             }
         }
@@ -68,7 +68,7 @@ fn a_tablet_with_delivered_sealed_unsent_and_carried_history_delivers_each_patch
     let site = Site::new();
     let (tablet, other, plant) = (site.node(Role::Tablet, small), site.tablet(), site.plant());
     site.accept(&plant, &PARTS.map(revise));
-    tablet.set_work_list(WorkList::Parts(PARTS.map(String::from).into())).unwrap();
+    tablet.as_tablet().set_work_list(WorkList::Parts(PARTS.map(String::from).into())).unwrap();
     tablet.set_note("peer", Some(b"address")).unwrap();
     fetch(&tablet, &plant, &PARTS);
     record(&tablet, &[count("A"), photo("A", 1)]);
@@ -76,10 +76,11 @@ fn a_tablet_with_delivered_sealed_unsent_and_carried_history_delivers_each_patch
     record(&other, &Vec::from_iter((0..100).map(|value| measure("C", &value.to_string()))));
     tablet.store().shelf().put(&[&offer(&other, &tablet)]).unwrap();
     record(&tablet, &[count("A"), photo("B", 2)]);
-    tablet.seal(Vec::new()).unwrap();
+    tablet.as_tablet().seal(Vec::new()).unwrap();
     settle(&tablet);
-    let keyed =
-        |tablet: &Replica| tablet.record(&lines(&[count("A"), photo("B", 3)]), Some("key"), NOW_MS).unwrap().ids;
+    let keyed = |tablet: &Replica| {
+        tablet.as_tablet().record(&lines(&[count("A"), photo("B", 3)]), Some("key"), NOW_MS).unwrap().ids
+    };
     let ids = keyed(&tablet);
     (0..12).for_each(|_| _ = record(&tablet, &[count("A"), measure("C", "3")]));
     assert!(tablet.unsealed_entries() > 0 && tablet.disk.list().unwrap().contains(&"index.checkpoint".to_owned()));
@@ -103,7 +104,10 @@ fn a_plant_hands_on_every_tick_and_takes_more_orders() {
         site.accept(&plant, &[hold(PARTS[number % 3], &format!("H{number}"))]);
         if number == 15 {
             record(&tablet, &[photo("A", 1), count("B")]);
-            admit(&plant, verified(&plant, tablet.seal(Vec::new()).unwrap().unwrap().suffix.spool().clone()));
+            admit(
+                &plant,
+                verified(&plant, tablet.as_tablet().seal(Vec::new()).unwrap().unwrap().suffix.spool().clone()),
+            );
             settle(&plant);
         }
     }

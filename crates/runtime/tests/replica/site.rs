@@ -60,7 +60,7 @@ impl Site {
     }
 
     pub fn open(&self, disk: MemoryDisk, identity: Identity, options: Options) -> Node {
-        let replica = Replica::open(Arc::new(disk.clone()), identity, self.next(), options.clone()).unwrap();
+        let replica = open_replica(Arc::new(disk.clone()), identity, self.next(), options.clone()).unwrap();
         replica.set_ready(true);
         Node { disk, options, replica }
     }
@@ -109,7 +109,7 @@ pub fn input(orders: Vec<WaitingOrder>) -> TickInput {
 }
 
 pub fn tick(plant: &Replica, orders: Vec<WaitingOrder>) -> Vec<Answer> {
-    plant.tick(input(orders)).unwrap().answers
+    plant.as_plant().tick(input(orders)).unwrap().answers
 }
 
 #[track_caller]
@@ -174,7 +174,7 @@ pub fn lines(patches: &[Value]) -> Vec<u8> {
 }
 
 pub fn record(tablet: &Replica, patches: &[Value]) -> Vec<EntryId> {
-    tablet.record(&lines(patches), None, NOW_MS).unwrap().ids
+    tablet.as_tablet().record(&lines(patches), None, NOW_MS).unwrap().ids
 }
 
 pub fn read_at(node: &Replica, part: &str, at: &At) -> Value {
@@ -197,7 +197,7 @@ pub fn verified(node: &Replica, spool: impl Into<Arc<Spool>>) -> Arc<Verified> {
 /// The sealed packs that `from` has and `to` lacks, verified by `to`.
 pub fn offer(from: &Replica, to: &Replica) -> Arc<Verified> {
     if from.role() == Role::Tablet {
-        from.seal(Vec::new()).unwrap();
+        from.as_tablet().seal(Vec::new()).unwrap();
     }
     let (ours, theirs, mut spool) = (from.store().snapshot(), to.store().snapshot(), to.store().spool());
     let chains: Vec<_> = ours.all_tips().map(|(writer, _)| (writer, theirs.locator(writer).unwrap())).collect();
@@ -230,7 +230,7 @@ pub fn adopt(plant: &Replica, lost: &Replica, parts: &[&str]) {
             runs.into_iter().map(|(run, proof)| twinlaw_history::Item::Foreign { run, proof: proof.map(Box::new) }),
         );
     }
-    plant.tick(TickInput { extras, ..TickInput::default() }).unwrap();
+    plant.as_plant().tick(TickInput { extras, ..TickInput::default() }).unwrap();
 }
 
 pub fn requests(tablet: &Replica, parts: &[&str]) -> Vec<LaneRequest> {

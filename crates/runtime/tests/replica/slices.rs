@@ -74,7 +74,7 @@ fn adopted_runs_go_in_no_slice() {
     let site = Site::new();
     let (plant, lost, reader, lot) = (site.plant(), site.tablet(), site.tablet(), names(0..128));
     record(&lost, &Vec::from_iter(lot.iter().map(|part| count(part))));
-    lost.seal(Vec::new()).unwrap();
+    lost.as_tablet().seal(Vec::new()).unwrap();
     adopt(&plant, &lost, &strs(&lot));
     assert_eq!(fetch(&site.tablet(), &plant, &strs(&lot)), 128);
     // Each run is now in the log twice.

@@ -10,7 +10,7 @@ use twinlaw_store::{LogPosition, Source, Verified};
 
 fn tick_while(plant: &Replica, unsettled: &[&Range<LogPosition>], orders: &[&WaitingOrder]) -> Vec<Answer> {
     let unsettled = unsettled.iter().copied().cloned().collect();
-    plant.tick(TickInput { unsettled, ..input(orders.iter().copied().cloned().collect()) }).unwrap().answers
+    plant.as_plant().tick(TickInput { unsettled, ..input(orders.iter().copied().cloned().collect()) }).unwrap().answers
 }
 
 /// Two level plants, and a tablet with part A, which is ready for release.
@@ -113,7 +113,7 @@ fn a_tick_sends_back_an_unwarmed_order_on_a_long_lane_and_only_those_behind_it_w
         [vec![release("A")], vec![hold("A", "H"), hold("C", "H")], vec![hold("B", "H")]].map(|it| site.order(&it));
     let unwarmed = || orders.iter().map(|order| order.for_tick(false)).collect();
     assert_eq!(gists(&tick(&plant, unwarmed())), ["cold", "later", "accepted"]);
-    plant.warm(&input(orders.to_vec()));
+    plant.as_plant().warm(&input(orders.to_vec()));
     assert_eq!(gists(&tick(&plant, unwarmed())), ["accepted"; 3]);
 }
 
@@ -171,11 +171,12 @@ fn a_release_waits_for_a_failure_that_is_deferred() {
     let (plant, _, tablet) = releasable(&site);
     let mut shifts = ["1.6", "9"].map(|value| {
         record(&tablet, &[measure("A", value)]);
-        vec![verified(&plant, tablet.seal(Vec::new()).unwrap().unwrap().suffix.spool().clone())]
+        vec![verified(&plant, tablet.as_tablet().seal(Vec::new()).unwrap().unwrap().suffix.spool().clone())]
     });
     assert!(matches!(plant.admit(&shifts[1]).unwrap().outcomes[0], Admit::Deferred(_)));
     let orders = vec![site.order(&[hold("A", "H"), lift("A", "H")]), site.order(&[release("A")])];
     let answers = plant
+        .as_plant()
         .tick(TickInput { deferred: shifts[1].iter().cloned().collect(), ..input(orders.clone()) })
         .unwrap()
         .answers;
@@ -189,7 +190,7 @@ fn a_release_waits_for_a_failure_that_is_deferred() {
     assert_eq!(read(&plant, "A")["status"], "in-work", "no read shows a deferred run");
 
     // A suffix that goes without being admitted is no longer a reason to wait.
-    let output = plant.tick(TickInput { deferred: shifts[0].drain(..).collect(), ..input(orders) }).unwrap();
+    let output = plant.as_plant().tick(TickInput { deferred: shifts[0].drain(..).collect(), ..input(orders) }).unwrap();
     assert_eq!(gist(&output.answers[1]), "accepted");
 }
 
@@ -205,14 +206,17 @@ fn a_release_waits_for_a_deferred_value_that_only_its_missing_cause_could_judge(
         }
         fetch(&tablet, &other, &["A"]);
         let first = record(&tablet, &[if missing == "target" { measure("A", "1.5") } else { count("A") }]);
-        tablet.seal(Vec::new()).unwrap();
+        tablet.as_tablet().seal(Vec::new()).unwrap();
         let fix = serde_json::json!({ "kind": "correct", "part": "A", "target": first[0], "value": "9", "text": "t" });
         record(&tablet, &[if missing == "target" { fix } else { measure("A", "1.9") }]);
-        let shift = verified(&plant, tablet.seal(Vec::new()).unwrap().unwrap().suffix.spool().clone());
+        let shift = verified(&plant, tablet.as_tablet().seal(Vec::new()).unwrap().unwrap().suffix.spool().clone());
 
         let orders = vec![site.order(&[hold("A", "H"), lift("A", "H")]), site.order(&[release("A")])];
-        let answers =
-            plant.tick(TickInput { deferred: [shift].into_iter().collect(), ..input(orders) }).unwrap().answers;
+        let answers = plant
+            .as_plant()
+            .tick(TickInput { deferred: [shift].into_iter().collect(), ..input(orders) })
+            .unwrap()
+            .answers;
         assert_eq!(gists(&answers), ["accepted", verdict], "{missing}");
     }
 }
@@ -223,12 +227,12 @@ fn on_a_part_with_many_deferred_suffixes_only_a_hold_goes_ahead() {
     let (plant, _, tablet) = releasable(&site);
     let shift = |_| {
         record(&tablet, &[count("A")]);
-        verified(&plant, tablet.seal(Vec::new()).unwrap().unwrap().suffix.spool().clone())
+        verified(&plant, tablet.as_tablet().seal(Vec::new()).unwrap().unwrap().suffix.spool().clone())
     };
     let shifts: Vec<_> = (0..18).map(shift).skip(1).collect();
     let answers = |deferred: &[_], orders| {
         let deferred = deferred.iter().cloned().collect();
-        plant.tick(TickInput { deferred, ..input(orders) }).unwrap().answers
+        plant.as_plant().tick(TickInput { deferred, ..input(orders) }).unwrap().answers
     };
     let orders = vec![site.order(&[hold("A", "H")]), site.order(&[lift("A", "none")])];
     assert_eq!(gists(&answers(&shifts, orders.clone())), ["accepted", "waiting"]);
@@ -241,6 +245,7 @@ fn many_settled_heads_get_one_join_and_joins_set_off_none() {
     let plants: Vec<_> = (0..12).map(|_| site.plant()).collect();
     let join = |plant: &Replica, unsettled| {
         plant
+            .as_plant()
             .tick(TickInput { joins: vec!["A".into(), "none".into()], unsettled, ..TickInput::default() })
             .unwrap()
             .tick
@@ -299,12 +304,12 @@ fn a_release_waits_for_a_deferred_value_that_saw_a_missing_revision_and_not_for_
             fetch(&tablet, &other, &["A"]);
         }
         record(&tablet, &[count("A")]);
-        tablet.seal(Vec::new()).unwrap();
+        tablet.as_tablet().seal(Vec::new()).unwrap();
         let mut value = measure("A", "1.9");
         value["gauge"] = "G".into();
         record(&tablet, &[value]);
-        let shift = verified(&plant, tablet.seal(Vec::new()).unwrap().unwrap().suffix.spool().clone());
+        let shift = verified(&plant, tablet.as_tablet().seal(Vec::new()).unwrap().unwrap().suffix.spool().clone());
         let input = TickInput { deferred: [shift].into_iter().collect(), ..input(vec![site.order(&[release("A")])]) };
-        assert_eq!(gists(&plant.tick(input).unwrap().answers), [verdict]);
+        assert_eq!(gists(&plant.as_plant().tick(input).unwrap().answers), [verdict]);
     }
 }

@@ -15,7 +15,7 @@ fn each_order_is_judged_on_what_the_earlier_ones_left() {
     let site = Site::new();
     let (plant, other) = (site.plant(), site.plant());
     let steps = [hold("A", "H"), lift("A", "H"), lift("A", "H"), install("A", "B"), install("B", "A")];
-    let output = plant.tick(input(steps.map(|step| site.order(&[step])).into())).unwrap();
+    let output = plant.as_plant().tick(input(steps.map(|step| site.order(&[step])).into())).unwrap();
     assert_eq!(gists(&output.answers), ["accepted", "accepted", "no-such-hold", "accepted", "cycle"]);
     let last = decided(&output.answers[4]);
     assert_eq!(last.tick, output.tick.unwrap().tip.id);
@@ -49,7 +49,7 @@ fn a_key_gets_one_receipt() {
     assert_eq!((gists(&answers), &answers[0]), (vec!["accepted", "key-reused", "accepted"], &answers[2]));
     send(&plant, &other);
     for node in [site.restart(plant), other] {
-        let again = node.tick(input(vec![order.clone(), changed.clone()])).unwrap();
+        let again = node.as_plant().tick(input(vec![order.clone(), changed.clone()])).unwrap();
         assert_eq!((&again.answers[..], again.tick.is_none(), node.entries()), (&answers[..2], true, 4));
     }
 }
@@ -71,7 +71,7 @@ fn a_plan_goes_in_one_tick_only() {
     let site = Site::new();
     let plant = site.plant();
     let plans = |parts: [&str; 2]| {
-        let output = plant.tick(input(parts.map(|part| site.order(&[revise(part)])).into())).unwrap();
+        let output = plant.as_plant().tick(input(parts.map(|part| site.order(&[revise(part)])).into())).unwrap();
         items(&site, &output.tick.unwrap()).iter().filter(|item| matches!(item, Item::Plan(_))).count()
     };
     assert_eq!((plans(["A", "B"]), plans(["C", "D"])), (1, 0));
@@ -87,7 +87,7 @@ fn a_tick_that_fails_leaves_no_trace() {
     plant.keep_commits();
     let orders = vec![site.order(&[lift("A", "H")]), site.order(&[revise("A")])];
     plant.disk.fail_next_sync();
-    assert_eq!(plant.tick(input(orders.clone())).err().unwrap().status(), 503);
+    assert_eq!(plant.as_plant().tick(input(orders.clone())).err().unwrap().status(), 503);
     assert_eq!((read(&plant, "A"), plant.history_hash().unwrap(), plant.take_commits().0.len()), (before, hash, 0));
 
     let answers = tick(&plant, orders);
@@ -102,8 +102,8 @@ fn a_plant_that_is_catching_up_decides_nothing_and_then_extends_its_chain() {
     let basis = site.accept(&plant, &[hold("A", "H")]).bases["A"].parse().unwrap();
     send(&plant, &keeper);
     let wiped =
-        Replica::open(Arc::new(MemoryDisk::new(0)), plant.identity().clone(), 99, plant.options.clone()).unwrap();
-    let error = wiped.tick(input(vec![site.order(&[lift("A", "H")])])).err().unwrap();
+        open_replica(Arc::new(MemoryDisk::new(0)), plant.identity().clone(), 99, plant.options.clone()).unwrap();
+    let error = wiped.as_plant().tick(input(vec![site.order(&[lift("A", "H")])])).err().unwrap();
     assert_eq!((error.code(), error.status(), error.retry_after_ms().is_some()), ("catching-up", 503, true));
     send(&keeper, &wiped);
     assert_eq!(wiped.reading("A", &At::Latest).unwrap_err().code(), "catching-up");
@@ -116,7 +116,7 @@ fn a_plant_that_is_catching_up_decides_nothing_and_then_extends_its_chain() {
 fn only_releases_stop_for_an_unknown_schema() {
     let site = Site::new();
     let orders = vec![site.order(&[revise("A"), release("A")]), site.order(&[hold("A", "H")])];
-    let output = site.plant().tick(TickInput { releases_stopped: true, ..input(orders) }).unwrap();
+    let output = site.plant().as_plant().tick(TickInput { releases_stopped: true, ..input(orders) }).unwrap();
     assert_eq!(gists(&output.answers), ["releases-stopped", "accepted"]);
 }
 
@@ -131,9 +131,9 @@ fn a_full_tick_leaves_orders_for_the_next() {
 fn a_tick_needs_something_to_say() {
     let site = Site::new();
     let plant = site.plant();
-    assert!(plant.tick(input(Vec::new())).unwrap().tick.is_none());
+    assert!(plant.as_plant().tick(input(Vec::new())).unwrap().tick.is_none());
     let extras = vec![Item::Witness(Witness::History { hash: Hash::default(), tips: Vec::new(), at_ms: NOW_MS })];
-    let tick = plant.tick(TickInput { extras, ..TickInput::default() }).unwrap().tick.unwrap();
+    let tick = plant.as_plant().tick(TickInput { extras, ..TickInput::default() }).unwrap().tick.unwrap();
     assert!(matches!(&items(&site, &tick)[..], [Item::Enrolment(_), Item::Witness(_)]));
 }
 
@@ -144,7 +144,7 @@ fn one_commit_admits_suffixes_in_any_order() {
     site.accept(&source, &[revise("A")]);
     send(&source, &plant);
     let mut ticks: Vec<_> = (0..5)
-        .map(|_| source.tick(input(vec![site.order(&[hold("A", "H")])])).unwrap().tick.unwrap())
+        .map(|_| source.as_plant().tick(input(vec![site.order(&[hold("A", "H")])])).unwrap().tick.unwrap())
         .map(|tick| verified(&plant, tick.suffix.spool().clone()))
         .collect();
     let gap = ticks.remove(3).seals()[0];
@@ -198,9 +198,9 @@ fn an_order_that_its_trial_found_too_large_is_not_judged_again_while_others_wait
     );
     site.accept(&plant, &Vec::from_iter(parts.windows(2).map(|pair| install(&pair[0], &pair[1]))));
     let mut all = input(vec![site.order(&Vec::from_iter(parts.iter().map(|part| release(part))))]);
-    all.warmed.push(plant.warm(&all).into());
+    all.warmed.push(plant.as_plant().warm(&all).into());
     // A second judgement would now stop at the first step, and reject it.
     site.accept(&plant, &[hold("A0", "H")]);
-    let answers = plant.tick(all).unwrap().answers;
+    let answers = plant.as_plant().tick(all).unwrap().answers;
     assert!(matches!(&answers[0], Answer::Failed(error) if error.kind() == Code::TooLarge));
 }

@@ -26,11 +26,11 @@ fn heavy(site: &Site) -> WaitingOrder {
 
 fn tried(plant: &Replica, order: &WaitingOrder, unsettled: &[Range<LogPosition>]) -> TickInput {
     let input = TickInput { unsettled: unsettled.to_vec(), ..input(vec![order.clone()]) };
-    TickInput { warmed: vec![Arc::new(plant.warm(&input))], ..input }
+    TickInput { warmed: vec![Arc::new(plant.as_plant().warm(&input))], ..input }
 }
 
 fn run(plant: &Replica, input: TickInput) -> Vec<&'static str> {
-    gists(&plant.tick(input).unwrap().answers)
+    gists(&plant.as_plant().tick(input).unwrap().answers)
 }
 
 fn note(part: &str) -> Value {

@@ -63,7 +63,7 @@ fn a_sound_shift_in_several_packs_arrives_under_its_ids_though_its_causes_are_lo
         let site = Site::new();
         let (plant, tablet, middle) = following(&site);
         let ids = [2, 3].map(|seed| record(&tablet, &[note("A", seed, 12_000)])[0]);
-        is_ended.then(|| tablet.seal(Vec::new()).unwrap());
+        is_ended.then(|| tablet.as_tablet().seal(Vec::new()).unwrap());
         let tablet = site.restart(lose_sector(&site, tablet, LOG, middle));
         let later = record(&tablet, &[count("B")])[0];
         assert_eq!((deliver(&tablet, &plant), plant.entries()), (0, 4));
@@ -83,7 +83,7 @@ fn a_rescue_that_is_interrupted_is_finished_by_the_next_start() {
         let (identity, options) = (tablet.identity().clone(), tablet.options.clone());
         disk.fail_after(operations);
         let has_finished =
-            Replica::open(std::sync::Arc::new(disk.clone()), identity.clone(), 1, options.clone()).is_ok();
+            open_replica(std::sync::Arc::new(disk.clone()), identity.clone(), 1, options.clone()).is_ok();
         disk.power_loss();
         assert_eq!((deliver(&site.open(disk, identity, options), &plant), plant.entries()), (0, 3));
         if has_finished {
@@ -140,7 +140,7 @@ fn a_damaged_pack_costs_only_the_runs_in_its_damaged_frames_and_holds_up_nothing
         };
         let parts = ["A", "B", "C", "D", "E"];
         let ids = record(&tablet, &Vec::from_iter((0..).zip(parts).map(|(seed, part)| note(part, seed, 40_000))));
-        tablet.seal(Vec::new()).unwrap();
+        tablet.as_tablet().seal(Vec::new()).unwrap();
         settle(&tablet);
         let middle = log_end(&tablet) / 2;
         let mut tablet = lose_sector(&site, tablet, LOG, middle);
@@ -206,7 +206,7 @@ fn patches_that_left_from_a_full_disk_or_in_another_life_count_once_though_their
         let tablet = lose_sector(&site, tablet, LOG, middle);
         assert_eq!((deliver(&tablet, &plant), plant.entries()), (0, 3));
         record(&tablet, &[count("B")]);
-        tablet.seal(Vec::new()).unwrap();
+        tablet.as_tablet().seal(Vec::new()).unwrap();
         assert!(!tablet.store().manifest().has_sign(twinlaw_store::Sign::Offered));
     }
 }
@@ -227,13 +227,16 @@ fn a_withdrawal_an_untag_and_a_key_follow_their_patches_to_new_ids() {
     let site = Site::new();
     let (plant, tablet, middle) = following(&site);
     let tag = |kind| json!({"kind": kind, "part": "A", "tag": "red"});
-    let keyed =
-        |tablet: &Replica| tablet.record(&lines(&[measure("A", "1"), tag("tag")]), Some("key"), NOW_MS).unwrap();
+    let keyed = |tablet: &Replica| {
+        tablet.as_tablet().record(&lines(&[measure("A", "1"), tag("tag")]), Some("key"), NOW_MS).unwrap()
+    };
     let target = keyed(&tablet).ids[0];
     record(&tablet, &[json!({"kind": "correct", "part": "A", "target": target, "text": "wrong piece"}), tag("untag")]);
     let tablet = lose_sector(&site, tablet, LOG, middle);
     let again = keyed(&tablet);
-    assert!(again.repeated && again.ids[0] != target && tablet.journal_losses().unwrap()[0].contains("new ids"));
+    assert!(
+        again.repeated && again.ids[0] != target && tablet.as_tablet().journal_losses().unwrap()[0].contains("new ids")
+    );
     deliver(&tablet, &plant);
     assert!(trail(&plant, "A").iter().any(|entry| entry["target"] == again.ids[0].to_string()));
     assert_eq!(read(&plant, "A")["tags"], json!([]));
@@ -290,10 +293,10 @@ fn the_last_correction_wins_whichever_others_are_lost_moved_or_brought_back() {
         record(&tablet, &[note("A", 1, 4000)]);
         record(&tablet, &[vec![count("A"); 40], vec![note("A", 2, 4000), fix("2")]].concat());
         let backup = site.copy(&tablet);
-        tablet.record(&lines(&[fix("3")]), first_is_keyed.then_some("first"), NOW_MS).unwrap();
+        tablet.as_tablet().record(&lines(&[fix("3")]), first_is_keyed.then_some("first"), NOW_MS).unwrap();
         let tablet = lose_note(&site, tablet, 2);
         record(&tablet, &[vec![fix("4"); if loses_many { 10 } else { 1 }], vec![note("A", 3, 4000)]].concat());
-        tablet.record(&lines(&[fix("5")]), last_is_keyed.then_some("last"), NOW_MS).unwrap();
+        tablet.as_tablet().record(&lines(&[fix("5")]), last_is_keyed.then_some("last"), NOW_MS).unwrap();
         let tablet = lose_note(&site, if moves_again { lose_note(&site, tablet, 1) } else { tablet }, 3);
         for node in [&tablet, &backup] {
             assert_eq!(deliver(node, &plant), 0);
@@ -310,7 +313,7 @@ fn a_moved_untag_that_listed_only_the_last_of_many_adds_removes_those_that_kept_
         let site = Site::new();
         let (tablet, tag) = (site.tablet(), |kind| json!({"kind": kind, "part": "A", "tag": "red"}));
         record(&tablet, &vec![tag("tag"); 40]);
-        is_sealed.then(|| tablet.seal(Vec::new()).unwrap());
+        is_sealed.then(|| tablet.as_tablet().seal(Vec::new()).unwrap());
         record(&tablet, &[tag("tag"), note("A", 9, 4000)]);
         let at = journal_end(&tablet) - 2000;
         (!is_last_lost).then(|| record(&tablet, &[tag("tag")]));
@@ -323,7 +326,7 @@ fn a_moved_untag_that_listed_only_the_last_of_many_adds_removes_those_that_kept_
 fn a_tablet_that_has_lost_both_copies_of_its_work_list_starts() {
     let site = Site::new();
     let tablet = site.tablet();
-    tablet.set_work_list(WorkList::All).unwrap();
+    tablet.as_tablet().set_work_list(WorkList::All).unwrap();
     record(&tablet, &[count("A")]);
     tablet.disk.lose("work-list", 0..tablet.disk.map("work-list").unwrap().len(), false);
     let tablet = site.restart(tablet);
@@ -411,7 +414,7 @@ fn sealed_patches_count_once_though_a_crash_kept_them_in_a_journal_that_then_los
         for operations in 0.. {
             let (life, plant) = (site.copy(&tablet), site.plant());
             life.disk.fail_after(operations);
-            let has_finished = life.seal(Vec::new()).is_ok();
+            let has_finished = life.as_tablet().seal(Vec::new()).is_ok();
             life.disk.power_loss();
             life.disk.heal();
             let life = lose_sector(&site, life, JOURNAL, at);
@@ -476,7 +479,7 @@ fn a_patch_after_a_lost_batch_is_kept_though_a_sealed_one_has_the_same_bytes() {
         let site = Site::new();
         let tablet = site.tablet();
         record(&tablet, &[measure("A", "1.5"), count("A")]);
-        tablet.seal(Vec::new()).unwrap();
+        tablet.as_tablet().seal(Vec::new()).unwrap();
         let at = batch_to_lose(&tablet, "A");
         record(&tablet, &[count("A")]);
         if !has_prints {
@@ -498,7 +501,7 @@ fn patches_with_no_prints_get_no_new_ids_so_a_backup_counts_them_once() {
     let at = batch_to_lose(&tablet, "A");
     record(&tablet, &[count("A"), measure("A", "1.5")]);
     // Its run has a header, and builds on those.
-    let keyed = |tablet: &Replica| tablet.record(&lines(&[count("A")]), Some("key"), NOW_MS).unwrap();
+    let keyed = |tablet: &Replica| tablet.as_tablet().record(&lines(&[count("A")]), Some("key"), NOW_MS).unwrap();
     keyed(&tablet);
     drop_prints(&tablet);
     let backup = site.copy(&tablet);
@@ -518,7 +521,7 @@ fn patches_with_no_prints_raise_no_flag_if_a_later_run_proves_their_ids_or_their
         record(&tablet, &[count("A")]);
         let at = batch_to_lose(&tablet, if is_sealed { "A" } else { "B" });
         record(&tablet, &[count("A")]);
-        tablet.record(&lines(&[count("A")]), Some("key"), NOW_MS).unwrap();
+        tablet.as_tablet().record(&lines(&[count("A")]), Some("key"), NOW_MS).unwrap();
         drop_prints(&tablet);
         let (before, other_life) = (trail(&tablet, "A"), site.copy(&tablet));
         is_sealed.then(|| send(&other_life, &tablet));
@@ -531,7 +534,7 @@ fn a_gap_between_batches_that_follow_one_seal_leaves_no_patch_waiting_for_a_lost
     let site = Site::new();
     let (plant, tablet, middle) = following(&site);
     let first = batch_to_lose(&tablet, "B");
-    tablet.record(&lines(&[count("B")]), Some("key"), NOW_MS).unwrap();
+    tablet.as_tablet().record(&lines(&[count("B")]), Some("key"), NOW_MS).unwrap();
     let second = batch_to_lose(&tablet, "C");
     record(&tablet, &[count("D")]);
     [first, second].into_iter().for_each(|at| tablet.disk.lose(JOURNAL, at..at + 512, false));
@@ -545,11 +548,11 @@ fn a_tablet_with_little_room_ends_and_delivers_the_long_shift_that_follows_its_d
     let small = |options: &mut Options| (options.journal_bytes, options.store.checkpoint_bytes) = (10_000, 100_000);
     let (plant, tablet) = (site.plant(), site.node(Role::Tablet, small));
     record(&tablet, &[photo("A", 0)]);
-    tablet.seal(Vec::new()).unwrap();
+    tablet.as_tablet().seal(Vec::new()).unwrap();
     (1..=100).for_each(|number| _ = record(&tablet, &[note("B", number, 15_000)]));
     tablet.disk.set_capacity(Some(tablet.disk.used_bytes() + 1_300_000));
     let tablet = lose_sector(&site, tablet, LOG, 30_000);
-    tablet.seal(Vec::new()).unwrap();
+    tablet.as_tablet().seal(Vec::new()).unwrap();
     assert_eq!((deliver(&tablet, &plant), plant.entries()), (0, 101));
 }
 
@@ -581,7 +584,7 @@ fn a_second_cut_and_an_accepted_loss_strand_no_shift_that_shares_a_batch_with_fe
         log_end(&tablet) - 2000
     });
     let id = record(&tablet, &[count("P")])[0];
-    tablet.seal(Vec::new()).unwrap();
+    tablet.as_tablet().seal(Vec::new()).unwrap();
     let tablet = lose_sector(&site, tablet, LOG, second);
     // The store alone cuts the log, as an earlier release did, and the operator accepts the loss.
     let disk = tablet.disk.snapshot();
@@ -628,9 +631,8 @@ fn a_backup_is_held_to_its_manifest_though_a_start_would_admit_a_shift_from_its_
     let disk = twinlaw_store::MemoryDisk::new(1);
     let held = tablet.backup(std::sync::Arc::new(disk.clone())).unwrap();
     let (identity, options) = (tablet.identity(), &tablet.options);
-    let opens = |held| {
-        Replica::open_backup(std::sync::Arc::new(disk.snapshot()), identity.clone(), options.clone(), &held).is_ok()
-    };
+    let opens =
+        |held| open_backup(std::sync::Arc::new(disk.snapshot()), identity.clone(), options.clone(), &held).is_ok();
     assert!(!opens(BackedUp { history_hash: Default::default(), ..held }) && opens(held.clone()));
     assert_eq!(site.open(disk, identity.clone(), options.clone()).entries(), held.entries + 1);
 }

@@ -9,6 +9,7 @@ use crate::{NodeId, World};
 use foldhash::HashSet;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Role, SealId};
+use twinlaw_runtime::Roles;
 
 type Packs<'a> = BTreeMap<SealId, &'a PackFacts>;
 
@@ -48,14 +49,14 @@ impl Checker {
         let plant = self.first_plant();
         for (node, machine) in self.remaining() {
             let (replica, held) = (world.replica(*node), &machine.holdings);
-            if !replica.is_ready() || replica.needs_seal() {
+            if !replica.is_ready() || replica.tablet().is_some_and(|tablet| tablet.needs_seal()) {
                 return Some(format!("{node} is not ready, or has not sealed its patches"));
             }
             if let Some(id) = plant.seals.difference(&held.seals).next().filter(|_| machine.is_whole) {
                 return Some(format!("{node} lacks the pack {id:?}"));
             }
             if machine.role == Role::Plant
-                && world.fetching(*node, |it| it.recalls()).is_ok_and(|all| all.iter().any(|it| !it.applied))
+                && world.fetching(*node, |it| it.as_plant().recalls()).is_ok_and(|all| all.iter().any(|it| !it.applied))
             {
                 return Some(format!("{node} has not applied a recall"));
             }
@@ -91,7 +92,9 @@ impl Checker {
     /// that have joined may wait, and if the pack is there, only those that it writes to.
     pub fn parts_that_hold_back(&self, world: &World, tablet: NodeId) -> BTreeSet<String> {
         let (replica, held, plant) = (world.replica(tablet), &self.machines[&tablet].holdings, self.first_plant());
-        let (Some(before), list) = (replica.list_before_growth(), replica.work_list()) else { return BTreeSet::new() };
+        let (Some(before), list) = (super::list_before_growth(replica), replica.work_list()) else {
+            return BTreeSet::new();
+        };
         let lacks = |holdings: &Holdings, run: &RunFacts| run.ids.iter().any(|id| !holdings.things.contains(&id.0));
         let shelved: HashSet<_> = plant.shelved_with_causes().flat_map(|pack| pack.ids()).collect();
         let is_shelved = |run: &RunFacts| lacks(plant, run) && run.ids.iter().any(|id| shelved.contains(id));

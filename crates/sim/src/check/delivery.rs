@@ -44,9 +44,10 @@ impl Checker {
         demand!("backup", held == history(original), "that of {node} names {held:?}, and not {:?}", history(original));
         disk.power_loss();
         let (identity, options) = (original.identity().clone(), world.options_of(node).clone());
-        let taken = Replica::open_backup(Arc::new(disk.clone()), identity.clone(), options.clone(), &held).map(drop);
+        let taken =
+            twinlaw_runtime::open_backup(Arc::new(disk.clone()), identity.clone(), options.clone(), &held).map(drop);
         demand!("backup", taken.is_ok(), "that of {node} cannot be restored: {taken:?}");
-        let opened = Replica::open(Arc::new(disk.clone()), identity, 0, options);
+        let opened = twinlaw_runtime::open_replica(Arc::new(disk.clone()), identity, 0, options);
         let copy = opened.unwrap_or_else(|error| panic!("backup: that of {node} does not open: {error}"));
         let report = copy.fetching(|| copy.verify(&mut |_| {}));
         demand!("backup", report.as_ref().is_ok_and(|it| it.is_sound()), "that of {node} is not sound: {report:?}");

@@ -70,10 +70,11 @@ impl Checker {
             *floor = Floor { position, era, was_empty, absence, ..Floor::default() };
         }
         floor.absence.take_if(|_| replica.is_ready() && !floor.is_to_leap);
-        if let counted @ 1.. = if replica.is_ready() { world.core(plant).counted_plants().len() } else { 0 } {
+        if let counted @ 1.. = if replica.is_ready() { world.core(plant).as_plant().counted_plants().len() } else { 0 }
+        {
             floor.fewest_plants = Some(floor.fewest_plants.map_or(counted, |fewest| fewest.min(counted)));
         }
-        let attested = world.core(plant).attested_era().filter(|it| floor.certificates.last() != Some(it));
+        let attested = world.core(plant).as_plant().attested_era().filter(|it| floor.certificates.last() != Some(it));
         floor.certificates.extend(attested.cloned());
         let has_risen = std::mem::replace(&mut floor.position, position) != position || floor.era != era;
         let earlier = std::mem::replace(&mut floor.era, era).map_or(0, |era| era.number);

@@ -10,6 +10,7 @@ use twinlaw_history::Run;
 use twinlaw_history::entry::{Action, Entry, Fields};
 use twinlaw_laws::order_of;
 use twinlaw_runtime::Filter;
+use twinlaw_runtime::Roles;
 
 /// What one run says of the field `heat`.
 #[derive(Default)]
@@ -86,7 +87,7 @@ impl Checker {
         for run in &runs {
             run.heats.stated.iter().for_each(|heat| _ = by_heat.entry(heat).or_default().insert(run.part.clone()));
         }
-        let recalls = world.fetching(plant, |it| it.recalls()).expect("a healthy plant reads");
+        let recalls = world.fetching(plant, |it| it.as_plant().recalls()).expect("a healthy plant reads");
         for (heat, parts) in by_heat {
             let filter =
                 Filter { fields: Fields::sought([("heat", &**heat)]).expect("it is short"), ..Filter::default() };

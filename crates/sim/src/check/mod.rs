@@ -56,6 +56,7 @@ use holdings::Holdings;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use twinlaw_history::{EntryId, Role, SealId, WriterId};
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::WorkList;
 
 /// Panics with the name of the promise that is broken.
@@ -273,7 +274,7 @@ impl Checker {
             unshelved.extend(earlier.shelved().cloned());
         }
         self.check_unshelved(node, &unshelved);
-        if restarted && replica.list_before_growth().is_none() {
+        if restarted && list_before_growth(replica).is_none() {
             self.machine(node).went_back_waiting = false;
         }
         if went_back {
@@ -301,4 +302,9 @@ impl Checker {
             self.copied_to.entry(seal.id).or_default().insert(node);
         }
     }
+}
+
+/// The lanes that a tablet followed before its list grew. None if the list has not grown, or the node is a plant.
+fn list_before_growth(node: &twinlaw_runtime::Replica) -> Option<twinlaw_runtime::WorkList> {
+    node.tablet()?.list_before_growth()
 }

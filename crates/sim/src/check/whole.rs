@@ -66,8 +66,8 @@ impl Checker {
                 machine.went_back_waiting || (!has_more(part) && list.iter().any(|other| has_more(other)))
             }
         };
-        let has_joined =
-            replica.work_list().follows(part) && replica.list_before_growth().is_some_and(|old| !old.follows(part));
+        let has_joined = replica.work_list().follows(part)
+            && super::list_before_growth(replica).is_some_and(|old| !old.follows(part));
         let has_all = machine.holdings.runs().any(|run| run.part == part) && !self.lacks_what_went(node, node, part);
         let is_back = replica.work_list().follows(part) && !has_joined && has_all;
         (machine.role == Role::Tablet && waits && has_joined) || (self.has_let_go_of(node, part) && !is_back)
@@ -79,7 +79,7 @@ impl Checker {
         let (machine @ Machine { holdings, role, is_whole, .. }, replica) =
             (&self.machines[&node], world.replica(node));
         let list = replica.work_list();
-        let has_joined = list.follows(part) && replica.list_before_growth().is_some_and(|old| !old.follows(part));
+        let has_joined = list.follows(part) && super::list_before_growth(replica).is_some_and(|old| !old.follows(part));
         if *role != Role::Tablet || !(*is_whole || (has_joined && !machine.has_more_than_own_patches(part))) {
             return;
         }

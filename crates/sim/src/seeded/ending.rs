@@ -346,7 +346,8 @@ impl Run {
     fn adopt(&mut self, plant: NodeId, tablet: NodeId) -> bool {
         let mut causes = Vec::new();
         tracing::info!(ms = self.world.now_ms(), "{plant} adopts from {tablet}");
-        let written = self.world.replica(tablet).write_suffix(&Contents::Causes { after: None }, &mut causes);
+        let written =
+            twinlaw_runtime::write_suffix(self.world.replica(tablet), &Contents::Causes { after: None }, &mut causes);
         written.expect("a healthy tablet writes its causes");
         self.check.on_operator_adopts(plant);
         let name = self.world.identity(tablet).enrolment().name().to_owned();

@@ -463,7 +463,7 @@ impl Run {
         // A plant does not listen to its clone, and two that both have one may each be linked with the other's.
         let agrees = |other: &NodeId| {
             [plant, *other].iter().all(|it| self.check.has_clone(*it))
-                || self.world.core(*other).attested_era().map(|it| it.era.manifest) == archive.manifest
+                || self.world.core(*other).as_plant().attested_era().map(|it| it.era.manifest) == archive.manifest
         };
         let is_done = archive.unarchived_bytes < archive.budget_bytes / 8
             && archive.stalled.is_none()

@@ -5,6 +5,7 @@ use crate::check::demand;
 use serde_json::{Value, json};
 use twinlaw_history::entry::{Time, key_id};
 use twinlaw_laws::{RECALLS, time_text};
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{Filter, StatusChange, WaitingOrder};
 
 /// A tablet whose clock is further behind than this is slow.
@@ -110,12 +111,13 @@ impl Run {
         let (key, before) = (self.work.orders.len().to_string(), self.world.statuses(plant, &Filter::default()));
         let order = json!({"key": key, "by": "quality", "steps": steps});
         let waiting = WaitingOrder::parse(order.to_string().as_bytes(), "sim").expect("a well-formed order");
-        let begun = self.world.fetching(plant, |it| it.begin_dry_run(&waiting, self.world.wall_ms(plant)));
+        let begun = self.world.fetching(plant, |it| it.as_plant().begin_dry_run(&waiting, self.world.wall_ms(plant)));
         let (mut foreseen, mut rest) = begun.expect("a healthy plant reads");
         while let Some(next) = rest {
             let share;
-            (share, rest) = self.world.fetching(plant, |it| it.share_dry_run(&next)).expect("a healthy plant reads");
-            let reached = self.world.fetching(plant, |it| it.continue_dry_run(&share));
+            (share, rest) =
+                self.world.fetching(plant, |it| it.as_plant().share_dry_run(&next)).expect("a healthy plant reads");
+            let reached = self.world.fetching(plant, |it| it.as_plant().continue_dry_run(&share));
             foreseen = foreseen.with([reached.expect("a healthy plant reads")]);
         }
         self.order_as_is(plant, order);

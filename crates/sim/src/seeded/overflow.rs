@@ -4,6 +4,7 @@ use super::Run;
 use crate::NodeId;
 use serde_json::json;
 use twinlaw_history::{Domain, PhotoId};
+use twinlaw_runtime::Roles;
 
 /// Just past the caps that small things can reach.
 const AMOUNTS: [usize; 5] = [9, 33, 70, 130, 260];
@@ -29,7 +30,7 @@ impl Run {
         let patch = json!({"kind": "count", "part": self.draw_part(), "counter": "t0", "delta": 1});
         self.record_new(tablet, vec![patch], Vec::new());
         self.awake([tablet])?;
-        let sealed = self.world.directly(tablet, |world| world.replica(tablet).seal(Vec::new()));
+        let sealed = self.world.directly(tablet, |world| world.replica(tablet).as_tablet().seal(Vec::new()));
         self.look_at(tablet);
         sealed.inspect_err(|error| self.check.check_error(tablet, error, &[])).ok()?;
         self.awake([tablet]).map(drop)

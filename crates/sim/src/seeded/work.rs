@@ -199,7 +199,7 @@ impl Run {
         let written = self.world.directly(node, |world| {
             world.fetching(node, |replica| {
                 file.clear();
-                replica.write_suffix(contents, &mut file)
+                twinlaw_runtime::write_suffix(replica, contents, &mut file)
             })
         });
         self.look_at(node);

@@ -3,6 +3,7 @@
 use super::{NodeId, PATIENCE_MS, World};
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{
     Adoption, At, Code, Error, Imported, Load, Loaded, Mode, OrderAnswer, RawFile, Recorded, Reply, Result, Status,
@@ -43,7 +44,7 @@ impl World {
     }
 
     /// What `twinlaw found` does.
-    pub fn found(&mut self, plant: NodeId, is_forced: bool) -> Result<twinlaw_runtime::core::Founded> {
+    pub fn found(&mut self, plant: NodeId, is_forced: bool) -> Result<twinlaw_runtime::Founded> {
         let pending = self.begin(plant, move |core, reply| core.found(is_forced, reply));
         self.wait(pending)
     }
@@ -72,14 +73,16 @@ impl World {
     }
 
     pub fn record_with_key(&mut self, tablet: NodeId, json_lines: &str, key: Option<&str>) -> Result<Recorded> {
-        self.directly(tablet, |world| world.replica(tablet).record(json_lines.as_bytes(), key, world.wall_ms(tablet)))
+        self.directly(tablet, |world| {
+            world.replica(tablet).as_tablet().record(json_lines.as_bytes(), key, world.wall_ms(tablet))
+        })
     }
 
     pub fn load(&mut self, tablet: NodeId, name: &str, text: &str, mode: Mode) -> Result<Loaded> {
         let alone = |_: &str| Err(std::io::ErrorKind::NotFound.into());
         let file = RawFile { name, bytes: text.as_bytes(), options: &Default::default(), beside: &alone };
         let load = Load { mode, ..Load::default() };
-        self.directly(tablet, |world| world.replica(tablet).load_file(&file, &load, world.wall_ms(tablet)))
+        self.directly(tablet, |world| world.replica(tablet).as_tablet().load_file(&file, &load, world.wall_ms(tablet)))
     }
 
     pub fn follow(&mut self, tablet: NodeId, parts: &[&str]) -> Result<()> {
@@ -87,7 +90,7 @@ impl World {
     }
 
     pub fn set_work_list(&mut self, tablet: NodeId, list: WorkList) -> Result<()> {
-        self.directly(tablet, |world| world.replica(tablet).set_work_list(list))
+        self.directly(tablet, |world| world.replica(tablet).as_tablet().set_work_list(list))
     }
 
     pub fn begin_order(&mut self, plant: NodeId, json: &str) -> Pending<OrderAnswer> {

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_exchange::{Done, Job, KnownPlant, LinkId, Now};
 use twinlaw_history::{Identity, Role, SealId};
-use twinlaw_runtime::core::{Core, Founded, Output};
+use twinlaw_runtime::Founded;
+use twinlaw_runtime::core::{Core, Output};
 use twinlaw_runtime::{Code, Config, Options, Replica, Result};
 use twinlaw_store::MemoryDisk;
 
@@ -244,7 +245,8 @@ impl World {
 
     /// Whether this tick waits at a running plant, if only in memory, so that orders on the part are judged against it.
     pub fn is_deferred_on(&self, plant: NodeId, part: &str, tick: twinlaw_history::SealId) -> bool {
-        let deferred = self.nodes[plant.0].running.as_ref().expect("the node is running").core.deferred_on(part);
+        let deferred =
+            self.nodes[plant.0].running.as_ref().expect("the node is running").core.as_plant().deferred_on(part);
         deferred.iter().flat_map(|suffix| suffix.seals()).any(|seal| seal.tip.id == tick)
     }
 
@@ -255,26 +257,26 @@ impl World {
 
     /// The same, where an address at which nobody has answered is not enough.
     pub fn knows_by_key(&self, node: NodeId, other: NodeId) -> bool {
-        let known = self.nodes[node.0].running.as_ref().expect("the node is running").core.known_plants();
+        let known = self.nodes[node.0].running.as_ref().expect("the node is running").core.as_plant().known_plants();
         known.contains(&KnownPlant::Writer(self.identity(other).id()))
     }
 
     /// Whether a running plant knows that the other has been linked to the fleet, though it may have left since.
     pub(crate) fn has_met(&self, node: NodeId, other: NodeId) -> bool {
-        self.knows_by_key(node, other) || self.core(node).has_met(self.identity(other).id())
+        self.knows_by_key(node, other) || self.core(node).as_plant().has_met(self.identity(other).id())
     }
 
     /// Whether a running plant has heard that the other is revoked or retired.
     pub fn knows_gone(&self, node: NodeId, other: NodeId) -> bool {
         let running = self.nodes[node.0].running.as_ref().expect("the node is running");
-        running.core.is_known_gone(self.identity(other).id())
+        running.core.as_plant().is_known_gone(self.identity(other).id())
     }
 
     pub fn start(&mut self, node: NodeId) -> Result<()> {
         assert!(!self.is_running(node), "the node is running already");
         let (now, seed) = (Now { steady_ms: 0, wall_ms: self.wall_ms(node) }, self.rng.u64(..));
         let machine = &mut self.nodes[node.0];
-        let opened = Replica::open(
+        let opened = twinlaw_runtime::open_replica(
             Arc::new(Guarded(machine.disk.clone())),
             machine.identity.clone(),
             seed,

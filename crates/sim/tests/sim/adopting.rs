@@ -4,6 +4,7 @@ use crate::regressions::{file_beyond, file_of, hold_step, order};
 use crate::split_fleet::*;
 use base64::{Engine, engine::general_purpose::STANDARD};
 use serde_json::json;
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{Adoption, Code, Contents};
 use twinlaw_sim::{NodeId, World};
 use twinlaw_store::{MemoryDisk, Source};
@@ -252,7 +253,7 @@ fn a_long_stranded_chain_hides_no_other_writer_from_the_status() {
         world.sync(writer, plant).unwrap();
         for _ in 0..120 {
             count(&mut world, writer, "A");
-            world.replica(writer).seal(Vec::new()).unwrap();
+            world.replica(writer).as_tablet().seal(Vec::new()).unwrap();
         }
         files.push((writer, file_of(&world, writer, &Contents::Everything)));
         lose_disk(&mut world, writer);

@@ -7,6 +7,7 @@ mod trust;
 
 use crate::split_fleet::hold;
 use serde_json::json;
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{Archiving, At, Code, Mode, WorkList};
 use twinlaw_sim::{NodeId, Site, World};
 use twinlaw_store::Disk;
@@ -283,7 +284,7 @@ fn a_tablet_that_loses_its_manifest_afterwards_delivers_all_on_one_chain_and_for
     let (mut world, plants, tablet) = fleet(7);
     world.record_with_key(tablet, COUNT, Some("key")).unwrap();
     let_go_of_old(&mut world, tablet, plants[0]);
-    world.record(tablet, &shift(30)).and_then(|_| world.replica(tablet).seal(Vec::new())).unwrap();
+    world.record(tablet, &shift(30)).and_then(|_| world.replica(tablet).as_tablet().seal(Vec::new())).unwrap();
     world.kill(tablet);
     world.disk(tablet).remove("manifest").unwrap();
     world.start(tablet).unwrap();
@@ -305,7 +306,7 @@ fn a_crash_or_a_full_disk_at_any_step_loses_nothing() {
     world.follow(tablet, &["kept"]).unwrap();
     world.record_with_key(tablet, COUNT, Some("key")).unwrap();
     work(&mut world, tablet, plants[0], 0..35);
-    world.record(tablet, &shift(35)).and_then(|_| world.replica(tablet).seal(Vec::new())).unwrap();
+    world.record(tablet, &shift(35)).and_then(|_| world.replica(tablet).as_tablet().seal(Vec::new())).unwrap();
     world.record(tablet, &shift(36)).unwrap();
     let read =
         |world: &World| ["kept", "P35", "P36"].map(|part| world.replica(tablet).reading(part, &At::Latest).unwrap());
@@ -319,7 +320,7 @@ fn a_crash_or_a_full_disk_at_any_step_loses_nothing() {
         world.run_for(900);
         let operations = world.disk(tablet).operations() - first;
         let is_saved = world.record(tablet, &shift(37)).is_ok_and(|_| world.is_running(tablet));
-        is_saved.then(|| world.replica(tablet).seal(Vec::new()).is_ok());
+        is_saved.then(|| world.replica(tablet).as_tablet().seal(Vec::new()).is_ok());
         world.crash(tablet);
         world.heal_disk(tablet);
         world.start(tablet).unwrap();

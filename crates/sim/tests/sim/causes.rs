@@ -90,7 +90,7 @@ fn any_tablet_with_the_lane_can_rescue_a_file() {
     let (reader, mut file) = (fleet.world.add_tablet("reader", &[]), Vec::new());
     fleet.world.follow(reader, &["A"]).unwrap();
     fleet.world.sync(reader, fleet.north).unwrap();
-    fleet.world.replica(fleet.tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(fleet.world.replica(fleet.tablet), &Contents::Everything, &mut file).unwrap();
     assert_eq!(fleet.world.import(fleet.south, &file).unwrap_err().kind(), Code::Deferred);
     fleet.world.wipe(fleet.tablet);
     fleet.destroy_north();
@@ -141,7 +141,7 @@ fn a_wiped_tablet_that_carries_its_own_packs_from_after_a_gap_syncs_again() {
 fn a_suffix_whose_cause_is_on_no_disk_does_not_hold_up_its_carrier_and_is_shown_in_part_only_for_an_operator() {
     let mut fleet = with_orphans();
     let (carrier, mut file) = (fleet.world.add_tablet("carrier", &[]), Vec::new());
-    fleet.world.replica(fleet.tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(fleet.world.replica(fleet.tablet), &Contents::Everything, &mut file).unwrap();
     fleet.world.import(carrier, &file).unwrap();
     fleet.world.wipe(fleet.tablet);
     fleet.destroy_north();
@@ -184,7 +184,7 @@ fn a_suffix_without_its_causes_does_not_hold_up_another_in_the_same_lane() {
     fleet.world.order(fleet.north, &hold("A").replace(r#""key":"A""#, r#""key":"later""#)).unwrap();
     fleet.world.sync(fleet.tablet, fleet.north).unwrap();
     count(&mut fleet.world, fleet.tablet, "A");
-    fleet.world.replica(fleet.tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(fleet.world.replica(fleet.tablet), &Contents::Everything, &mut file).unwrap();
     fleet.world.import(other, &file).unwrap();
     fleet.world.wipe(fleet.tablet);
     fleet.destroy_north();
@@ -196,7 +196,7 @@ fn a_suffix_without_its_causes_does_not_hold_up_another_in_the_same_lane() {
 #[test]
 fn a_shift_is_stranded_whole_once_its_writer_turns_out_to_have_lost_the_cause_too() {
     let (mut fleet, mut file) = (with_orphans(), Vec::new());
-    fleet.world.replica(fleet.tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(fleet.world.replica(fleet.tablet), &Contents::Everything, &mut file).unwrap();
     fleet.world.import(fleet.south, &file).unwrap_err();
     lose_disk(&mut fleet.world, fleet.tablet);
     fleet.destroy_north();
@@ -276,7 +276,7 @@ fn a_connected_carrier_of_a_suffix_whose_cause_is_on_no_disk_falls_quiet() {
         let mut fleet = with_orphans();
         let Fleet { ref mut world, south, tablet, .. } = fleet;
         let (carrier, mut file) = (world.add_tablet("carrier", &[south]), Vec::new());
-        world.replica(tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+        twinlaw_runtime::write_suffix(world.replica(tablet), &Contents::Everything, &mut file).unwrap();
         world.wipe(tablet);
         let (writer, mut rng) = (world.add_tablet("writer", &[]), fastrand::Rng::with_seed(1));
         world.follow(carrier, &["A"]).unwrap();
@@ -308,7 +308,7 @@ fn many_syncs_at_once_ask_their_tablet_for_its_causes_as_often_as_one_does() {
         let Fleet { mut world, south, tablet, .. } = with_orphans();
         // The shift is on the shelf, and nobody has been asked about it.
         let mut file = Vec::new();
-        world.replica(tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+        twinlaw_runtime::write_suffix(world.replica(tablet), &Contents::Everything, &mut file).unwrap();
         assert_eq!(world.import(south, &file).unwrap_err().kind(), Code::Deferred);
         world.set_distance(tablet, south, 100);
         world.take_traffic();

@@ -107,15 +107,15 @@ impl Aged {
     fn defer(&mut self, tablet: NodeId, patches: &str) {
         let (world, mut file) = (&mut self.world, Vec::new());
         world.record(tablet, &count("new")).unwrap();
-        world.replica(tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+        twinlaw_runtime::write_suffix(world.replica(tablet), &Contents::Everything, &mut file).unwrap();
         world.import(self.plants[0], &file).unwrap();
         world.record(tablet, &count("new")).unwrap();
         let (id, replica, mut file) = (world.identity(tablet).id(), world.replica(tablet), Vec::new());
-        replica.write_suffix(&Contents::Everything, &mut Vec::new()).unwrap();
+        twinlaw_runtime::write_suffix(replica, &Contents::Everything, &mut Vec::new()).unwrap();
         let mut before = replica.frontier().unwrap();
         before.chains.insert(id, replica.store().snapshot().tips(id));
         world.record(tablet, patches).unwrap();
-        world.replica(tablet).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+        twinlaw_runtime::write_suffix(world.replica(tablet), &Contents::Beyond(before), &mut file).unwrap();
         assert_eq!(world.import(self.plants[0], &file).unwrap_err().kind(), Code::Deferred);
     }
 
@@ -264,7 +264,7 @@ fn one_sync_delivers_patches_on_old_parts_and_fetches_what_was_dropped_since_the
     world.run_for(FORGOTTEN_MS);
     world.record(*tablet, &count("other")).unwrap();
     let mut file = Vec::new();
-    world.replica(*tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(*tablet), &Contents::Everything, &mut file).unwrap();
     assert_eq!(world.import(plants[2], &file).unwrap().entries, 1);
     aged.assert_all_read("other", "/counters/cycles", "1");
 }

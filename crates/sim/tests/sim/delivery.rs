@@ -9,6 +9,7 @@ mod revoked;
 
 use serde_json::json;
 use twinlaw_history::{Domain, PhotoId};
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{Contents, WorkList};
 use twinlaw_sim::{NodeId, World};
 
@@ -132,7 +133,7 @@ fn the_photos_in_a_deferred_file_are_kept_though_its_packs_come_by_another_way()
     world.follow(tablet, &["A"]).unwrap();
     world.sync(tablet, north).unwrap();
     let (photo, mut file) = (photograph(&mut world, tablet, 1), Vec::new());
-    world.replica(tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(tablet), &Contents::Everything, &mut file).unwrap();
     assert!(world.import(south, &file).is_err(), "it lacks the hold");
     assert!(has_photo(&world, south, photo), "the photo needs no cause");
     world.begin_sync(tablet, north);
@@ -159,7 +160,7 @@ fn a_restored_tablet_with_two_branches_says_when_both_are_at_a_plant() {
     world.sync(tablet, plant).unwrap();
     assert_eq!(unsent(&mut world, tablet), 0);
     world.record(tablet, COUNT).unwrap();
-    world.replica(tablet).seal(Vec::new()).unwrap();
+    world.replica(tablet).as_tablet().seal(Vec::new()).unwrap();
     assert_eq!(unsent(&mut world, tablet), 1, "it is on the shorter branch");
 }
 
@@ -171,7 +172,7 @@ fn a_carrier_keeps_a_photo_from_a_file_with_the_pack_that_cites_it() {
     world.record(first, COUNT).unwrap();
     world.sync(first, second).unwrap();
     let (photo, mut file) = (photograph(&mut world, second, 1), Vec::new());
-    world.replica(second).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(second), &Contents::Everything, &mut file).unwrap();
     world.import(carrier, &file).unwrap();
     world.wipe(second);
     world.sync(first, north).unwrap();
@@ -203,7 +204,7 @@ fn a_repeated_call_saves_the_photo_that_was_lost_with_a_restore() {
     assert!(world.record_with_key(tablet, &patch, Some("crack")).unwrap().repeated);
     world.restart(tablet);
     assert_eq!(unsent(&mut world, tablet), 1);
-    world.replica(tablet).seal(Vec::new()).unwrap();
+    world.replica(tablet).as_tablet().seal(Vec::new()).unwrap();
     assert_eq!(unsent(&mut world, tablet), 1);
     world.sync(tablet, plant).unwrap();
     assert!(has_photo(&world, plant, photo));
@@ -212,7 +213,7 @@ fn a_repeated_call_saves_the_photo_that_was_lost_with_a_restore() {
 
 fn file_for(world: &World, sender: NodeId, receiver: NodeId) -> Vec<u8> {
     let (contents, mut file) = (Contents::Beyond(world.replica(receiver).frontier().unwrap()), Vec::new());
-    world.replica(sender).write_suffix(&contents, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(sender), &contents, &mut file).unwrap();
     file
 }
 
@@ -276,7 +277,7 @@ fn a_restored_tablets_file_has_all_of_its_shorter_branch() {
     let seal_shifts = |world: &mut World, shifts| {
         for _ in 0..shifts {
             world.record(tablet, COUNT).unwrap();
-            world.replica(tablet).seal(Vec::new()).unwrap();
+            world.replica(tablet).as_tablet().seal(Vec::new()).unwrap();
         }
         world.import(plant, &file_for(world, tablet, plant)).unwrap().entries
     };

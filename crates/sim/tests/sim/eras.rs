@@ -12,7 +12,7 @@ use twinlaw_archive::{
 use twinlaw_history::cbor::Writer;
 use twinlaw_history::{Item, Pack, PackBuilder, Role};
 use twinlaw_runtime::folder::Archived;
-use twinlaw_runtime::{ArchiveStatus, Archiving, Contents, Provenance, Replica, WorkList};
+use twinlaw_runtime::{ArchiveStatus, Archiving, Contents, Provenance, WorkList};
 use twinlaw_sim::{NodeId, Site, World};
 use twinlaw_store::{Disk, MemoryDisk, NewEra, Source};
 
@@ -928,7 +928,7 @@ fn a_copied_folder_that_gets_history_in_its_first_start_founds_its_archives() {
     world.record(tablet, r#"{"kind":"note","part":"A","text":"early"}"#).unwrap();
     let file = file_of(&world, tablet, &Contents::Everything);
     let (disk, identity) = (Arc::new(world.disk(plant).clone()), world.identity(plant).clone());
-    let unstarted = Replica::open(disk, identity, 1, world.options(plant).clone()).unwrap();
+    let unstarted = twinlaw_runtime::open_replica(disk, identity, 1, world.options(plant).clone()).unwrap();
     unstarted.settle_provenance(Some(Provenance::Copied)).unwrap();
     drop(unstarted);
     world.give_archive(plant, &[0, 1], Archiving::default());

@@ -5,6 +5,7 @@ use crate::split_fleet::{count, cycles, hold};
 use twinlaw_history::entry::Entry;
 use twinlaw_history::{Header, Height, Item, Position, Role, RunBuilder, seal_suffix};
 use twinlaw_runtime::Code;
+use twinlaw_runtime::Roles;
 
 #[test]
 fn a_false_height_is_refused_once_the_entry_is_here_wherever_it_lies() {
@@ -12,7 +13,7 @@ fn a_false_height_is_refused_once_the_entry_is_here_wherever_it_lies() {
         let (mut world, [plant, other]) = fleet();
         let (tablet, liar) = (world.add_tablet("tablet", &[]), world.enrol("liar", role));
         (0..3).for_each(|_| count(&mut world, tablet, "A"));
-        world.replica(tablet).seal(Vec::new()).unwrap();
+        world.replica(tablet).as_tablet().seal(Vec::new()).unwrap();
         let log = world.replica(tablet).store().snapshot();
         let cause = log.load("A", &log.lane("A", Default::default()).unwrap()).unwrap().remove(0);
         let parent = Position { height: Height(1_000_000), ..cause.entries().nth(entry).unwrap().0 };

@@ -1,6 +1,7 @@
 //! A tablet that holds much of a long list meets a plant that does not know it.
 
 use serde_json::json;
+use twinlaw_runtime::Roles;
 use twinlaw_sim::{NodeId, World};
 
 const PARTS: usize = 2_000;
@@ -66,12 +67,12 @@ fn a_sync_settles_the_parts_that_joined_before_it_though_another_link_asks_for_a
         world.slow_down(tablet, 60);
         world.slow_down(south, 500);
         world.follow(tablet, &["A", "B"]).unwrap();
-        assert_eq!(world.replica(tablet).unsynced_parts().unwrap(), ["B"]);
+        assert_eq!(world.replica(tablet).as_tablet().unsynced_parts().unwrap(), ["B"]);
         let sync = world.begin_sync(tablet, north);
         world.run_for(gap_ms);
         world.follow(tablet, &["A", "B", "C"]).unwrap();
         let _later = world.begin_sync(tablet, south);
         world.wait(sync).unwrap();
-        assert_eq!(world.replica(tablet).unsynced_parts().unwrap(), [""; 0], "after {gap_ms} ms");
+        assert_eq!(world.replica(tablet).as_tablet().unsynced_parts().unwrap(), [""; 0], "after {gap_ms} ms");
     }
 }

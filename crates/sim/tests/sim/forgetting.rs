@@ -1,6 +1,7 @@
 //! A wiped or restored tablet loads no file on a guess, and a sync gives it back what it had loaded.
 
 use std::collections::BTreeMap;
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{Code, Load, Loaded, Mode, RawFile, Result, WorkList};
 use twinlaw_sim::{NodeId, World};
 use twinlaw_store::MemoryDisk;
@@ -25,7 +26,7 @@ fn fleet<const PLANTS: usize>() -> (World, [NodeId; PLANTS], NodeId) {
 fn go_back(world: &mut World, tablet: NodeId, backup: &MemoryDisk) {
     world.restore(tablet, backup);
     world.start(tablet).unwrap();
-    world.replica(tablet).forget_past(world.wall_ms(tablet)).unwrap();
+    world.replica(tablet).as_tablet().forget_past(world.wall_ms(tablet)).unwrap();
 }
 
 pub fn wipe(world: &mut World, tablet: NodeId) {
@@ -197,7 +198,7 @@ fn send(world: &World, tablet: NodeId, Call(text, mode, key): &Call) -> Result<L
         (text.replace('#', &format!("{}-", world.identity(tablet).enrolment().name())), Default::default());
     let file = RawFile { name: "a.csv", bytes: text.as_bytes(), options: &options, beside: &|_| Ok(Vec::new()) };
     let load = Load { mode: *mode, key: Some(key.to_string()), ..Load::default() };
-    world.replica(tablet).load_file(&file, &load, world.wall_ms(tablet))
+    world.replica(tablet).as_tablet().load_file(&file, &load, world.wall_ms(tablet))
 }
 
 #[test]

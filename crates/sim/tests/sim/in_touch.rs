@@ -117,7 +117,7 @@ fn a_retired_plant_does_not_count_after_a_restart_or_a_wipe_until_it_is_linked_a
 fn file_of(world: &mut World, plant: NodeId, orders: &[String]) -> Vec<u8> {
     let (before, mut file) = (world.replica(plant).frontier().unwrap(), Vec::new());
     orders.iter().for_each(|order| drop(world.order(plant, order).unwrap()));
-    world.replica(plant).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(plant), &Contents::Beyond(before), &mut file).unwrap();
     file
 }
 

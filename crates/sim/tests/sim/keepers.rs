@@ -1,7 +1,7 @@
 //! How a plant's keepers change, and what a start without its disk then waits for.
 
 use twinlaw_history::Role;
-use twinlaw_runtime::{Code, Contents, Replica};
+use twinlaw_runtime::{Code, Contents};
 use twinlaw_sim::{NodeId, Site, World};
 use twinlaw_store::Disk;
 
@@ -136,7 +136,7 @@ fn a_keeper_that_lost_part_of_its_disk_does_not_count_as_heard_though_another_pr
         let disk = world.disk(damaged).clone();
         disk.list().unwrap().iter().filter(|name| name.contains(place)).for_each(|name| disk.remove(name).unwrap());
         let (identity, options) = (world.identity(damaged).clone(), world.options(damaged).clone());
-        drop(Replica::open(std::sync::Arc::new(disk.clone()), identity, 7, options).unwrap());
+        drop(twinlaw_runtime::open_replica(std::sync::Arc::new(disk.clone()), identity, 7, options).unwrap());
         for loss in twinlaw_store::Loss::all(&disk).unwrap().iter().filter(|_| is_accepted) {
             disk.remove(&loss.file).unwrap();
         }
@@ -369,7 +369,7 @@ fn a_keeper_of_which_a_restored_plant_knows_only_the_id_can_be_retired() {
     world.set_peers(keeper, &[plant]);
     start_and_settle(&mut world, &[keeper]);
     let mut file = Vec::new();
-    world.replica(plant).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(plant), &Contents::Everything, &mut file).unwrap();
     world.kill(keeper);
     world.restore(plant, &backup);
     world.start(plant).unwrap();

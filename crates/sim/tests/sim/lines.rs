@@ -129,7 +129,7 @@ fn an_order_that_waits_for_a_lost_cause_is_refused_on_time() {
     world.order(far, &hold("gap")).unwrap();
     let (before, mut file) = (world.replica(far).frontier().unwrap(), Vec::new());
     world.order(far, &hold("A")).unwrap();
-    world.replica(far).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(far), &Contents::Beyond(before), &mut file).unwrap();
     world.import(plant, &file).unwrap_err();
     let began_ms = world.now_ms();
     assert_eq!(world.order(plant, &release()).unwrap_err().kind(), Code::Deferred);

@@ -97,7 +97,7 @@ fn a_run_is_not_adopted_while_its_restored_writer_carries_the_pack_on_its_shelf(
     count(&mut world, writer, "C");
     count(&mut world, writer, "A");
     world.sync(writer, north).unwrap();
-    world.replica(writer).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(writer), &Contents::Everything, &mut file).unwrap();
     world.sync(tablet, north).unwrap();
     world.set_peers(writer, &[south]);
     [north, writer].into_iter().for_each(|node| lose_disk(&mut world, node));

@@ -3,6 +3,7 @@
 use crate::keepers::{fleet, hold};
 use serde_json::{Value, json};
 use twinlaw_runtime::At;
+use twinlaw_runtime::Roles;
 use twinlaw_sim::{NodeId, World};
 
 fn recall(kind: &str) -> String {
@@ -51,9 +52,12 @@ fn each_part_gets_one_void_whenever_its_value_comes_and_other_orders_do_not_wait
     world.order(plants[5], &recall("recall")).unwrap();
     world.run_for(150);
     world.order(plants[0], &hold("other")).unwrap();
-    assert!(!world.replica(plants[0]).recalls().unwrap()[0].applied, "the hold was answered during the sweep");
+    assert!(
+        !world.replica(plants[0]).as_plant().recalls().unwrap()[0].applied,
+        "the hold was answered during the sweep"
+    );
     world.run_until_quiet();
-    assert!(plants.iter().all(|plant| world.replica(*plant).recalls().unwrap()[0].applied));
+    assert!(plants.iter().all(|plant| world.replica(*plant).as_plant().recalls().unwrap()[0].applied));
     assert_eq!(voids(&world, plants[7], 3_000), 3_000);
 
     plants.iter().for_each(|plant| world.restart(*plant));
@@ -70,7 +74,7 @@ fn one_other_plant_takes_over_from_the_one_that_dies_in_the_middle() {
     let entries = world.replica(plants[1]).entries();
     assert!(world.run_until(10_000, |world| world.replica(plants[1]).entries() > entries + 1_000));
     world.crash(plants[0]);
-    assert!(!world.replica(plants[1]).recalls().unwrap()[0].applied);
+    assert!(!world.replica(plants[1]).as_plant().recalls().unwrap()[0].applied);
     world.run_for(60_000);
     assert_eq!(voids(&world, plants[7], 3_000), 3_000);
 }

@@ -30,7 +30,7 @@ pub fn hold_step(part: &str, reference: &str) -> Value {
 
 pub fn file_of(world: &World, node: NodeId, contents: &Contents) -> Vec<u8> {
     let mut file = Vec::new();
-    world.replica(node).write_suffix(contents, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(node), contents, &mut file).unwrap();
     file
 }
 

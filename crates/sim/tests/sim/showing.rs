@@ -2,6 +2,7 @@
 
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{Code, Filter, Showing, Work, WorkList, WorkQuery};
 use twinlaw_sim::{NodeId, Site, World};
 use twinlaw_store::Disk;
@@ -46,7 +47,7 @@ fn let_go(world: &mut World, tablet: NodeId, plant: NodeId, part: &str) {
 fn work(world: &mut World, tablet: NodeId, parts: Option<&[&str]>) -> Vec<Work> {
     let parts = parts.map(|parts| parts.iter().map(|it| it.to_string()).collect());
     let query = WorkQuery { parts, after: String::new(), limit: 100 };
-    world.replica(tablet).work(&Default::default(), &query).unwrap().parts
+    world.replica(tablet).as_tablet().work(&Default::default(), &query).unwrap().parts
 }
 
 fn tabled(world: &World, node: NodeId) -> Vec<String> {
@@ -305,7 +306,7 @@ fn check(world: &mut World, tablet: NodeId, feed: &mut Subscriber, when: &str) -
     let readings = PARTS.map(|part| world.read(tablet, part));
     let replica = world.replica(tablet);
     let listed = replica.parts(&Filter::default(), None, 100).unwrap().parts;
-    let (unsynced, frontier) = (replica.unsynced_parts().unwrap(), replica.frontier().unwrap());
+    let (unsynced, frontier) = (replica.as_tablet().unsynced_parts().unwrap(), replica.frontier().unwrap());
     std::array::from_fn(|index| {
         let (part, work, reading) = (PARTS[index], &work[index], &readings[index]);
         let showing = replica.showing(part).unwrap();

@@ -157,7 +157,7 @@ fn a_stranded_suffix_stops_only_a_release_that_it_speaks_against() {
         if fails {
             world.record(tablet, r#"{"kind":"flag","part":"A","code":"crack","text":"crack"}"#).unwrap();
         }
-        world.replica(tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+        twinlaw_runtime::write_suffix(world.replica(tablet), &Contents::Everything, &mut file).unwrap();
         world.import(south, &file).unwrap_err();
         world.wipe(tablet);
         fleet.destroy_north();
@@ -184,7 +184,7 @@ fn ticks_behind_a_gap_are_soon_stranded_once_their_plant_is_back_without_them() 
     for order in [holds_of_a_and_c(), hold("D"), release.to_string()] {
         let (before, mut file) = (world.replica(north).frontier().unwrap(), Vec::new());
         world.order(north, &order).unwrap();
-        world.replica(north).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+        twinlaw_runtime::write_suffix(world.replica(north), &Contents::Beyond(before), &mut file).unwrap();
         world.import(south, &file).unwrap_err();
     }
     fleet.destroy_north();
@@ -207,12 +207,12 @@ fn a_shift_is_not_called_stranded_while_its_cause_is_in_a_tick_that_has_just_bee
         world.order(north, &hold("D")).unwrap();
         let (before, mut file) = (world.replica(north).frontier().unwrap(), Vec::new());
         world.order(north, &hold("C")).unwrap();
-        world.replica(north).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+        twinlaw_runtime::write_suffix(world.replica(north), &Contents::Beyond(before), &mut file).unwrap();
         world.follow(tablet, &["C"]).unwrap();
         world.sync(tablet, north).unwrap();
         count(world, tablet, "C");
         let mut shift = Vec::new();
-        world.replica(tablet).write_suffix(&Contents::Everything, &mut shift).unwrap();
+        twinlaw_runtime::write_suffix(world.replica(tablet), &Contents::Everything, &mut shift).unwrap();
         fleet.destroy_north();
         let world = &mut fleet.world;
         world.run_for(ADOPTED_MS);
@@ -264,7 +264,7 @@ fn with_tick_at_south_alone(seed: u64, cut_ms: u64) -> Fleet {
     world.order(north, &hold("D")).unwrap();
     let (before, mut file) = (world.replica(north).frontier().unwrap(), Vec::new());
     world.order(north, &holds_of_a_and_c()).unwrap();
-    world.replica(north).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(north), &Contents::Beyond(before), &mut file).unwrap();
     world.follow(tablet, &["C"]).unwrap();
     world.sync(tablet, north).unwrap();
     count(world, tablet, "C");

@@ -4,6 +4,7 @@ use crate::split_fleet::*;
 use serde_json::{Value, json};
 use twinlaw_history::Witness;
 use twinlaw_history::entry::{Action, Entry};
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{Code, Contents, WorkList};
 use twinlaw_sim::{NodeId, World};
 
@@ -31,7 +32,7 @@ fn next_pack(world: &mut World, tablet: NodeId, part: &str) -> Vec<u8> {
     world.set_work_list(tablet, WorkList::All).unwrap();
     let (before, mut file) = (world.replica(tablet).frontier().unwrap(), Vec::new());
     count(world, tablet, part);
-    world.replica(tablet).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(tablet), &Contents::Beyond(before), &mut file).unwrap();
     file
 }
 
@@ -119,7 +120,7 @@ fn a_whole_shift_that_is_adopted_with_a_lost_run_is_not_marked_as_a_piece() {
         let (before, mut file) = (world.replica(north).frontier().unwrap(), Vec::new());
         parts.iter().for_each(|part| count(world, author, part));
         world.sync(author, north).unwrap();
-        world.replica(north).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+        twinlaw_runtime::write_suffix(world.replica(north), &Contents::Beyond(before), &mut file).unwrap();
         files.push(file);
     }
     world.sync(tablet, north).unwrap();
@@ -148,7 +149,7 @@ fn a_pack_with_no_entries_between_two_deferred_shifts_is_not_taken_to_be_missing
     fleet.hand_over(tablet, south);
     let (writer, replica) = (fleet.world.identity(tablet).id(), fleet.world.replica(tablet));
     let tip = replica.store().snapshot().tips(writer)[0];
-    replica.seal(vec![Witness::Suffix { writer, tip, at_ms: 0 }]).unwrap();
+    replica.as_tablet().seal(vec![Witness::Suffix { writer, tip, at_ms: 0 }]).unwrap();
     fleet.world.restart(tablet);
     fleet.hand_over(tablet, south);
     count(&mut fleet.world, tablet, "A");
@@ -281,7 +282,7 @@ fn an_unreadable_failure_stops_the_release_at_every_plant_until_an_order_clears_
     let (mut fleet, mut file) = (with_orphans(), Vec::new());
     let Fleet { ref mut world, north, south, west, tablet } = fleet;
     world.record(tablet, CRACK).unwrap();
-    world.replica(tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(tablet), &Contents::Everything, &mut file).unwrap();
     world.import(south, &file).unwrap_err();
     world.wipe(tablet);
     fleet.destroy_north();

@@ -101,7 +101,7 @@ async fn receive(State(api): State<Api>, _: NoQuery, body: Arriving) -> Answer<J
     let suffix = Arc::new(suffix);
     let check = move |runtime: &Runtime| {
         runtime.replica().check_carried_revocations(&suffix)?;
-        Ok((suffix.clone(), runtime.replica().clocks_of_news(clocks.clone(), &suffix)))
+        Ok((suffix.clone(), twinlaw_runtime::clocks_of_news(runtime.replica(), clocks.clone(), &suffix)))
     };
     let (suffix, clocks) = api.writes.read(check).await?;
     let suffix = Arc::into_inner(suffix).expect("the check has ended");

@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use tokio::task::JoinSet;
 use twinlaw_history::entry::Fields;
 use twinlaw_laws::Status;
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{Code, Counts, Filter, ORDER_BYTES_MAX, PartsPage, Uses, WaitingOrder, wall_ms};
 
 pub(super) fn routes() -> Router<Api> {
@@ -109,13 +110,21 @@ async fn known(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<J
 }
 
 async fn recalls(State(api): State<Api>, _: NoQuery) -> Answer<Json<serde_json::Value>> {
-    api.reads.read(|runtime| Ok(Json(serde_json::json!({ "recalls": runtime.replica().recalls()? })))).await
+    api.reads.read(|runtime| Ok(Json(serde_json::json!({ "recalls": runtime.replica().plant_or("a tablet knows only the voids of its own parts: ask a plant")?.recalls()? })))).await
 }
 
 async fn dry_run(State(api): State<Api>, _: NoQuery, body: Upload<ORDER_BYTES_MAX>) -> Answer<Response> {
     let order = api.recalls.run(move |_| Ok(WaitingOrder::parse(body.bytes()?, "dry run")?)).await?;
     let tried = order.clone();
-    let (run, mut rest) = api.recalls.read(move |it| Ok(it.replica().begin_dry_run(&tried, wall_ms())?)).await?;
+    let (run, mut rest) = api
+        .recalls
+        .read(move |it| {
+            Ok(it
+                .replica()
+                .plant_or("this node is a tablet, which judges no orders: ask a plant")?
+                .begin_dry_run(&tried, wall_ms())?)
+        })
+        .await?;
     if !run.repeated {
         api.recalls.run(move |it| Ok(it.require_able(order)?)).await?;
     }
@@ -123,11 +132,12 @@ async fn dry_run(State(api): State<Api>, _: NoQuery, body: Upload<ORDER_BYTES_MA
     while rest.is_some() || !looks.is_empty() {
         // Looks take the locks of folded lanes, so they cannot give way to ticks. They leave those half of the cores instead.
         if let Some(next) = rest.take_if(|_| looks.len() < (api.tables.threads / 2).max(1)) {
-            let (share, later) = api.recalls.read(move |it| Ok(it.replica().share_dry_run(&next)?)).await?;
+            let (share, later) = api.recalls.read(move |it| Ok(it.replica().as_plant().share_dry_run(&next)?)).await?;
             let api = api.clone();
             rest = later;
-            looks
-                .spawn(async move { api.tables.pool.read(move |it| Ok(it.replica().continue_dry_run(&share)?)).await });
+            looks.spawn(async move {
+                api.tables.pool.read(move |it| Ok(it.replica().as_plant().continue_dry_run(&share)?)).await
+            });
         } else if let Some(look) = looks.join_next().await {
             reached.push(look.unwrap_or_else(cut_short)?);
         }

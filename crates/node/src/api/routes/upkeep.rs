@@ -9,7 +9,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use std::path::PathBuf;
 use twinlaw_history::{Decree, SealId, Trusted, WriterId};
-use twinlaw_runtime::core::Founded;
+use twinlaw_runtime::Founded;
 use twinlaw_runtime::folder::Manifest;
 use twinlaw_runtime::{Code, Runtime, Verification, WorkList};
 

@@ -9,6 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{Code, Runtime, WORK_LIST_PARTS_MAX, WorkList, WorkQuery};
 
 type Parts = Names<WORK_LIST_PARTS_MAX>;
@@ -38,7 +39,7 @@ async fn show(State(api): State<Api>, _: NoQuery) -> Answer<Json<Value>> {
             WorkList::All => json!({ "all": true }),
             WorkList::Parts(parts) => json!({ "parts": parts }),
         };
-        let unsynced = runtime.replica().unsynced_parts()?;
+        let unsynced = runtime.replica().tablet().map_or(Ok(Vec::new()), |tablet| tablet.unsynced_parts())?;
         if !unsynced.is_empty() {
             shown["unsynced"] = unsynced.into();
         }

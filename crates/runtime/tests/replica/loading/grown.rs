@@ -3,6 +3,7 @@
 use super::*;
 use crate::losses::{names, noise, scribble};
 use std::sync::Arc;
+use twinlaw_runtime::Roles;
 use twinlaw_store::{Disk, MemoryDisk};
 
 const WRITTEN_SINCE: &[&str] = &["written since", "--only-new", "--again"];
@@ -260,7 +261,7 @@ fn a_load_that_a_restore_has_forgotten_counts_once() {
 fn rows_that_damage_took_are_saved_again_also_after_the_loss_is_accepted() {
     let (mut shop, file) = (Shop::new(), json_lines(&[noise("P"), count("P")]));
     shop.load_as("a.jsonl", &file, &written_at(1)).unwrap();
-    shop.tablet.seal(Vec::new()).unwrap();
+    shop.tablet.as_tablet().seal(Vec::new()).unwrap();
     shop.tablet = shop.site.restart(shop.tablet);
     scribble(&shop.tablet.disk, "log");
     for prefix in ["index", "damaged-"] {
@@ -283,7 +284,7 @@ fn loads_at_one_time_save_a_row_once() {
                 scope.spawn(move || {
                     let file = RawFile { name, bytes: text.as_bytes(), options, beside: &|_| Ok(Vec::new()) };
                     // The short file is refused if it comes after the long one.
-                    _ = tablet.load_file(&file, &Load::default(), NOW_MS);
+                    _ = tablet.as_tablet().load_file(&file, &Load::default(), NOW_MS);
                 });
             }
         });

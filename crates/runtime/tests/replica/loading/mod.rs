@@ -18,6 +18,7 @@ use crate::site::*;
 use serde_json::{Value, json};
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{At, Code, Load, Loaded, Mode, RawFile, Result, TickInput};
 
 const VALUES: &str = "Serial,Char,Value\n";
@@ -75,7 +76,7 @@ impl Shop {
     fn order(&self, step: Value) -> &'static str {
         send(&self.tablet, &self.plant);
         let input = TickInput { now_ms: self.tick(), ..input(vec![self.site.order(&[step])]) };
-        let verdict = gist(&self.plant.tick(input).unwrap().answers[0]);
+        let verdict = gist(&self.plant.as_plant().tick(input).unwrap().answers[0]);
         self.sync();
         verdict
     }
@@ -102,7 +103,7 @@ impl Shop {
     }
 
     fn record(&self, patch: Value) {
-        self.tablet.record(&lines(&[patch]), None, self.tick()).unwrap();
+        self.tablet.as_tablet().record(&lines(&[patch]), None, self.tick()).unwrap();
     }
 
     fn load_as(&self, name: &str, text: &str, load: &Load) -> Result<Loaded> {
@@ -111,7 +112,7 @@ impl Shop {
         let utc_offset = self.options.utc_offset.clone().filter(|_| !text.trim_start().starts_with('{'));
         let options = &twinlaw_files::Options { utc_offset, ..self.options.clone() };
         let file = RawFile { name, bytes: text.as_bytes(), options, beside: &alone };
-        self.tablet.load_file(&file, load, self.tick())
+        self.tablet.as_tablet().load_file(&file, load, self.tick())
     }
 
     /// The file has just been written.

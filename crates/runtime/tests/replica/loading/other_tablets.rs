@@ -1,6 +1,7 @@
 //! One file at several tablets.
 
 use super::*;
+use twinlaw_runtime::Roles;
 
 const TIMED: &str = "Serial,Char,Value,Timestamp\nS1,C1,10.01,2026-03-02 07:00:01\n";
 
@@ -237,7 +238,7 @@ fn a_revocation_voids_only_the_rows_that_no_trusted_tablet_has_loaded() {
     shop.load("a.csv", &text(TIMED_VALUES, &format!("{row};A,C1,10.02,2026-01-05T10:01:00Z")));
     shop.sync();
     let decree = twinlaw_history::Decree::Revoke { writer: shop.tablet.identity().id(), last: None };
-    assert_eq!(gists(&tick(&shop.plant, shop.plant.revocation_orders(&[decree]).orders)), ["accepted"]);
+    assert_eq!(gists(&tick(&shop.plant, shop.plant.as_plant().revocation_orders(&[decree]).orders)), ["accepted"]);
     let counting = &read(&shop.plant, "A")["measurements"]["C1"];
     assert_eq!((&counting["count"], &counting["value"]), (&json!(1), &json!("10.01")));
 }
@@ -254,7 +255,10 @@ fn a_trusted_copy_that_comes_after_a_revocation_counts_unless_the_row_is_struck_
         let revoke = |shop: &Shop| {
             shop.sync();
             let decree = twinlaw_history::Decree::Revoke { writer: shop.tablet.identity().id(), last: None };
-            assert_eq!(gists(&tick(&shop.plant, shop.plant.revocation_orders(&[decree]).orders)), ["accepted"]);
+            assert_eq!(
+                gists(&tick(&shop.plant, shop.plant.as_plant().revocation_orders(&[decree]).orders)),
+                ["accepted"]
+            );
         };
         revoke(&shop);
         let id = shop.entries("A", "measure")[1]["id"].clone();
@@ -286,7 +290,7 @@ fn a_trusted_copy_that_saw_less_counts_but_answers_no_rework_on_a_revoked_tablet
     let decree = twinlaw_history::Decree::Revoke { writer: shop.tablet.identity().id(), last: None };
     shop.change_tablet();
     shop.load("b.csv", &retest);
-    assert_eq!(gists(&tick(&shop.plant, shop.plant.revocation_orders(&[decree]).orders)), ["accepted"]);
+    assert_eq!(gists(&tick(&shop.plant, shop.plant.as_plant().revocation_orders(&[decree]).orders)), ["accepted"]);
     shop.sync();
     assert_eq!((shop.counting("A", "C1").0, shop.open_findings("A")), (2, 1));
 }

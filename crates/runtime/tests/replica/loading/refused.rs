@@ -1,6 +1,7 @@
 //! A refused file stops its failing parts until it is loaded.
 
 use super::*;
+use twinlaw_runtime::Roles;
 
 const ODD: &str = "Serial,Char,Upper,Value,Odd\nS1,C1,11,10.01,x\nS1,C2,5,6,x\nS2,C1,11,10.01,x\n";
 
@@ -117,7 +118,7 @@ fn a_file_in_another_encoding_stops_its_part_until_that_is_named() {
         shop.options.encoding = encoding;
         let bytes = b"Serial,Char,Upper,Value\nS1,L\xe4nge,5,6\n";
         let file = RawFile { name: "a", bytes, options: &shop.options, beside: &|_| unreachable!() };
-        assert_eq!(shop.tablet.load_file(&file, &Load::default(), shop.tick()).is_err(), stand_ins == 1);
+        assert_eq!(shop.tablet.as_tablet().load_file(&file, &Load::default(), shop.tick()).is_err(), stand_ins == 1);
         assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (stand_ins, 1));
     }
 }
@@ -252,7 +253,7 @@ fn a_wiped_tablets_flag_is_no_copy_of_one_that_its_earlier_life_withdrew() {
     shop.options.ignore = vec!["Odd".into()];
     shop.load("a", ODD);
     shop.dispose("S1", "use-as-is");
-    wiped.forget_past(shop.tick()).unwrap();
+    wiped.as_tablet().forget_past(shop.tick()).unwrap();
     shop.tablet = wiped;
     assert_eq!((shop.adds_by_refusing(ODD), shop.stand_ins("S1")), (3, 1));
     shop.sync();
@@ -359,10 +360,10 @@ impl Shop {
     fn left_after_regaining(&mut self, earlier: Node, file: &str) -> usize {
         self.sync();
         self.tablet = earlier;
-        self.tablet.forget_past(self.tick()).unwrap();
+        self.tablet.as_tablet().forget_past(self.tick()).unwrap();
         self.try_load("a", file, Mode::OnlyNew).expect_err(file);
         self.sync();
-        self.tablet.withdraw_flags_of_regained_loads(self.tick()).unwrap();
+        self.tablet.as_tablet().withdraw_flags_of_regained_loads(self.tick()).unwrap();
         let open = self.reading("S1")["open_findings"].clone();
         open.as_array()
             .unwrap()

@@ -49,7 +49,7 @@ impl Shop {
     fn load_elsewhere(&self, sheet: &str, mode: Mode) -> Node {
         let (tablet, alone) = (self.site.tablet(), |_: &str| Err(std::io::ErrorKind::NotFound.into()));
         let file = RawFile { name: "a.csv", bytes: sheet.as_bytes(), options: &self.options, beside: &alone };
-        tablet.load_file(&file, &Load { mode, ..Load::default() }, self.tick()).unwrap();
+        tablet.as_tablet().load_file(&file, &Load { mode, ..Load::default() }, self.tick()).unwrap();
         tablet
     }
 
@@ -281,7 +281,7 @@ fn an_export_and_a_repeated_release_do_not_wait_for_the_sweep() {
 #[test]
 fn a_part_that_was_released_before_the_upgrade_is_held_only_once_it_is_measured_or_ordered_on() {
     let shop = Shop::with_an_undone_escape();
-    shop.plant.begin_watching_struck_values();
+    shop.plant.as_plant().begin_watching_struck_values();
     shop.record(count("P"));
     shop.sync();
     assert_eq!((settle(&shop.plant), status(&shop.plant)), (0, json!("released")));
@@ -318,8 +318,8 @@ fn a_plant_lifts_no_hold_whose_values_it_lacks() {
     send(&shop.plant, &far);
     let unsettled = vec![send(&shop.load_elsewhere(SHEET, Mode::Plain), &shop.plant)];
     shop.plant.tend_catalogue().unwrap();
-    let order = twinlaw_runtime::Sweep::default().step(&shop.plant).unwrap().order.unwrap();
-    shop.plant.tick(TickInput { unsettled, ..input(vec![order]) }).unwrap();
+    let order = twinlaw_runtime::Sweep::default().step(shop.plant.as_plant()).unwrap().order.unwrap();
+    shop.plant.as_plant().tick(TickInput { unsettled, ..input(vec![order]) }).unwrap();
     admit(&far, crate::spreading::own_ticks(&shop.plant, &far));
     assert_eq!((settle(&far), holds(&far).len()), (0, 1));
 }
@@ -329,8 +329,12 @@ fn a_release_waits_for_a_spreading_strike_or_retest() {
     let verdict = |shop: &Shop| {
         let unsettled = vec![send(&shop.tablet, &shop.plant)];
         gist(
-            &shop.plant.tick(TickInput { unsettled, ..input(vec![shop.site.order(&[release("P")])]) }).unwrap().answers
-                [0],
+            &shop
+                .plant
+                .as_plant()
+                .tick(TickInput { unsettled, ..input(vec![shop.site.order(&[release("P")])]) })
+                .unwrap()
+                .answers[0],
         )
     };
     let shop = Shop::with_sheet(SHEET);
@@ -347,7 +351,7 @@ fn an_order_cannot_void_a_value_and_release_on_its_spare_copy() {
     shop.deliver(SHEET, Mode::Plain);
     for steps in [[shop.void_of(0), release("P")], [release("P"), shop.void_of(0)]] {
         let order = shop.site.order(&steps);
-        assert_eq!(shop.plant.dry_run(&order, NOW_MS).err().map(|it| it.kind()), Some(Code::BadInput));
+        assert_eq!(shop.plant.as_plant().dry_run(&order, NOW_MS).err().map(|it| it.kind()), Some(Code::BadInput));
         assert_eq!(gists(&tick(&shop.plant, vec![order])), ["bad-input"]);
     }
 }
@@ -355,7 +359,7 @@ fn an_order_cannot_void_a_value_and_release_on_its_spare_copy() {
 #[test]
 fn a_dry_run_sees_the_hold_and_its_lift() {
     let shop = Shop::with_a_revived_value();
-    let verdict = || shop.plant.dry_run(&shop.site.order(&[release("P")]), NOW_MS).unwrap().would_be;
+    let verdict = || shop.plant.as_plant().dry_run(&shop.site.order(&[release("P")]), NOW_MS).unwrap().would_be;
     assert_eq!((verdict(), holds(&shop.plant).len()), ("rejected", 0));
     assert_eq!(shop.order(release("P")), "open-hold");
     shop.record(measure("P", "10.02"));

@@ -149,7 +149,7 @@ impl History {
         let alone = |_: &str| Err(std::io::ErrorKind::NotFound.into());
         let file =
             RawFile { name: &format!("s{index}.csv"), bytes: text.as_bytes(), options: &options, beside: &alone };
-        let loaded = tablet.load_file(&file, &Load { mode, ..Load::default() }, self.shop.tick());
+        let loaded = tablet.as_tablet().load_file(&file, &Load { mode, ..Load::default() }, self.shop.tick());
         let ids = match loaded {
             Ok(loaded) => Vec::from_iter(loaded.recorded.ids.iter().map(ToString::to_string)),
             Err(error) if matches!(error.kind(), Code::MayBeRecorded | Code::Deferred) => Vec::new(),
@@ -174,7 +174,7 @@ impl History {
 
     fn order(&self, plant: &Replica, step: Value) -> &'static str {
         let input = TickInput { now_ms: self.shop.tick(), ..input(vec![self.shop.site.order(&[step])]) };
-        gist(&plant.tick(input).unwrap().answers[0])
+        gist(&plant.as_plant().tick(input).unwrap().answers[0])
     }
 
     fn values(&self) -> Vec<Value> {
@@ -203,7 +203,7 @@ impl History {
             }
             By::Hand => {
                 let withdrawal = json!({"kind": "correct", "part": "P", "target": id, "text": "of another piece"});
-                self.tablets[number].record(&lines(&[withdrawal]), None, self.shop.tick()).unwrap();
+                self.tablets[number].as_tablet().record(&lines(&[withdrawal]), None, self.shop.tick()).unwrap();
                 self.sync(number);
             }
         }

@@ -1,6 +1,7 @@
 //! A tablet goes on delivering to nodes that lack the shifts which it has let go of.
 
 use super::*;
+use twinlaw_runtime::Roles;
 
 #[test]
 fn every_later_shift_is_adopted_after_all_plants_have_lost_what_went() {
@@ -105,7 +106,7 @@ fn it_keeps_its_log_if_the_files_of_the_next_one_are_removed() {
     world.config(tablet).disk_budget_bytes = Some(3 * BUDGET_BYTES);
     world.restart(tablet);
     work(&mut world, tablet, plants[0], 0..35);
-    world.record(tablet, COUNT).and_then(|_| world.replica(tablet).seal(Vec::new())).unwrap();
+    world.record(tablet, COUNT).and_then(|_| world.replica(tablet).as_tablet().seal(Vec::new())).unwrap();
     world.config(tablet).disk_budget_bytes = Some(BUDGET_BYTES);
     world.restart(tablet);
     let drafted = |world: &World| {
@@ -201,7 +202,7 @@ fn a_start_keeps_an_imported_copy_of_the_last_shift_that_went() {
     world.record(tablet, COUNT).unwrap();
     let_go_of_old(&mut world, tablet, plants[0]);
     let mut file = Vec::new();
-    world.replica(plants[0]).write_suffix(&twinlaw_runtime::Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(plants[0]), &twinlaw_runtime::Contents::Everything, &mut file).unwrap();
     world.import(tablet, &file).unwrap();
     let (log, me) = (world.replica(tablet).store().snapshot(), world.identity(tablet).id());
     let last_gone = log.let_go_through(me, log.tips(me)[0]).unwrap();

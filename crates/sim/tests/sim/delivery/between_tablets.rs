@@ -5,6 +5,7 @@ mod joined_parts;
 use super::*;
 use crate::split_fleet::{count, cycles, hold};
 use std::collections::BTreeMap;
+use twinlaw_runtime::Roles;
 use twinlaw_runtime::{At, Code, ExportRequest, Filter};
 
 const HOLD_BOTH: &str = r#"{"key":"h","by":"quality","steps":[
@@ -318,13 +319,13 @@ impl Bay {
     /// A part's reading, which is empty if it has no history. None if the tablet rightly does not vouch for the part yet.
     fn read(&self, tablet: NodeId, part: &str, is_listed: bool) -> Option<String> {
         let has_joined = self.changed.get(&tablet).is_some_and(|was_served| !(*was_served && is_listed));
-        let may_wait = has_joined && self.world.replica(tablet).list_before_growth().is_some();
+        let may_wait = has_joined && self.world.replica(tablet).as_tablet().list_before_growth().is_some();
         let replica = self.world.replica(tablet);
         let is_own_and_unserved = || {
             let trail = replica.trail(part, &At::Basis(replica.basis_held(part).unwrap())).unwrap();
             let me = replica.identity().id().to_string();
             String::from_utf8(trail).unwrap().lines().all(|line| line.contains(&me))
-                && replica.list_before_growth().is_some_and(|served| !served.follows(part))
+                && replica.as_tablet().list_before_growth().is_some_and(|served| !served.follows(part))
         };
         match self.world.read(tablet, part) {
             Ok(reading) => Some(reading.to_string()),
@@ -372,14 +373,14 @@ fn tablets_that_change_to_following_everything_never_show_half_of_anything() {
         for step in 0..80 {
             if let Some(index) = [30, 40, 50].iter().position(|at| *at == step) {
                 let reader = bay.readers[index];
-                bay.changed.insert(reader, bay.world.replica(reader).list_before_growth().is_none());
+                bay.changed.insert(reader, bay.world.replica(reader).as_tablet().list_before_growth().is_none());
                 bay.world.set_work_list(reader, WorkList::All).unwrap();
             }
             bay.step();
             for tablet in &bay.tablets {
                 let whole = bay.check_at(seed, tablet);
                 if bay.changed.contains_key(&tablet.0) {
-                    let waits = bay.world.replica(tablet.0).list_before_growth().is_some();
+                    let waits = bay.world.replica(tablet.0).as_tablet().list_before_growth().is_some();
                     *if waits { &mut waiting } else { &mut after } += whole;
                 }
             }
@@ -390,7 +391,10 @@ fn tablets_that_change_to_following_everything_never_show_half_of_anything() {
         let wide = bay.writes.iter().filter(|parts| parts.len() > 1).count();
         for tablet in &bay.tablets[2..] {
             bay.world.sync(tablet.0, bay.plant).unwrap();
-            assert!(bay.world.replica(tablet.0).list_before_growth().is_none(), "seed {seed}: the wait goes on");
+            assert!(
+                bay.world.replica(tablet.0).as_tablet().list_before_growth().is_none(),
+                "seed {seed}: the wait goes on"
+            );
             assert_eq!(bay.check_at(seed, tablet), wide, "seed {seed}: {} does not show every write", tablet.0);
         }
     }
@@ -405,7 +409,7 @@ fn half_an_order_is_not_taken_from_a_file_of_causes() {
     world.sync(narrow, plant).unwrap();
     count(&mut world, narrow, "A");
     let mut causes = Vec::new();
-    world.replica(narrow).write_suffix(&Contents::Causes { after: None }, &mut causes).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(narrow), &Contents::Causes { after: None }, &mut causes).unwrap();
     let imported = world.import(wide, &causes);
     assert_eq!(held(&world, wide), [false; 2]);
     assert!(imported.unwrap_err().detail().contains("twinlaw adopt"));

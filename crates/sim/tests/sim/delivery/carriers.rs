@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::split_fleet::{count, cycles, hold};
+use twinlaw_runtime::Roles;
 
 #[test]
 fn a_carrier_takes_the_photo_of_a_pack_that_it_got_without_it() {
@@ -17,7 +18,7 @@ fn a_carrier_takes_the_photo_of_a_pack_that_it_got_without_it() {
 
     world.sync(writer, carrier).unwrap();
     let mut file = Vec::new();
-    world.replica(carrier).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(carrier), &Contents::Everything, &mut file).unwrap();
     world.import(whole, &file).unwrap();
     assert!(has_photo(&world, whole, photo), "the carrier's file has it");
     world.sync(carrier, next).unwrap();
@@ -59,7 +60,7 @@ fn a_carrier_asks_the_writer_for_causes_that_another_carrier_lacked() {
     let [writer, first, second] = tablets(&mut world);
     count(&mut world, writer, "A");
     let mut file = Vec::new();
-    world.replica(writer).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(writer), &Contents::Everything, &mut file).unwrap();
     world.import(first, &file).unwrap();
     world.sync(first, second).unwrap();
     world.run_until_quiet();
@@ -73,7 +74,7 @@ fn a_shift_that_a_carrier_had_no_room_for_is_asked_for_again_though_it_has_the_n
     let (mut world, [plant]) = fleet();
     let [writer, carrier] = tablets(&mut world);
     let (photo, disk) = (photograph(&mut world, writer, 1), world.disk(carrier).clone());
-    world.replica(writer).seal(Vec::new()).unwrap();
+    world.replica(writer).as_tablet().seal(Vec::new()).unwrap();
     count(&mut world, writer, "B");
     disk.set_capacity(Some(disk.used_bytes() + 100_000));
     for _ in 0..2 {
@@ -108,13 +109,13 @@ fn a_gap_is_filled_by_a_carrier_that_lacked_the_pack_when_it_was_first_asked() {
     let (mut world, [plant]) = fleet();
     let [writer, carrier, next] = tablets(&mut world);
     count(&mut world, writer, "A");
-    world.replica(writer).seal(Vec::new()).unwrap();
+    world.replica(writer).as_tablet().seal(Vec::new()).unwrap();
     let mut after = world.replica(plant).frontier().unwrap();
     let id = world.identity(writer).id();
     after.chains.insert(id, world.replica(writer).store().snapshot().tips(id));
     count(&mut world, writer, "B");
     let mut second = Vec::new();
-    world.replica(writer).write_suffix(&Contents::Beyond(after), &mut second).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(writer), &Contents::Beyond(after), &mut second).unwrap();
     world.import(carrier, &second).unwrap();
     for source in [None, Some(writer)] {
         source.inspect(|writer| _ = world.sync(*writer, carrier).unwrap());
@@ -316,7 +317,7 @@ fn a_carrier_is_not_asked_at_each_sync_for_causes_that_it_lacks_too() {
     let (writer, north, south, world) = (fleet.tablet, fleet.north, fleet.south, &mut fleet.world);
     let [carrier] = tablets(world);
     let mut file = Vec::new();
-    world.replica(writer).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(writer), &Contents::Everything, &mut file).unwrap();
     world.import(carrier, &file).unwrap();
     world.sync(carrier, south).unwrap();
     for wait_ms in [1_000, 60_000] {

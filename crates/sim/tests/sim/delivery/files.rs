@@ -3,6 +3,7 @@
 use super::*;
 use crate::split_fleet::{Fleet, count, cycles, with_orphans};
 use twinlaw_history::{Decree, Header, Item, RunBuilder, seal_suffix};
+use twinlaw_runtime::Roles;
 use twinlaw_store::Disk;
 
 #[test]
@@ -62,7 +63,7 @@ fn a_file_has_the_rest_of_a_shelf_that_is_damaged() {
         disk.lose(&shelf, 100_000..100_512, false);
         let contents = if has_only_causes { Contents::Causes { after: None } } else { Contents::Everything };
         let mut file = Vec::new();
-        world.replica(carrier).write_suffix(&contents, &mut file).unwrap();
+        twinlaw_runtime::write_suffix(world.replica(carrier), &contents, &mut file).unwrap();
         assert!(!twinlaw_store::Loss::all(&disk).unwrap().is_empty(), "the loss is on record");
         if !has_only_causes {
             world.import(plant, &file).unwrap();
@@ -80,7 +81,7 @@ fn a_file_for_an_earlier_releases_frontier_repeats_one_pack_of_a_chain_in_which_
     let file_of = |world: &World, sender| {
         let (mut frontier, mut file) = (world.replica(there).frontier().unwrap(), Vec::new());
         frontier.earlier.clear();
-        world.replica(sender).write_suffix(&Contents::Beyond(frontier), &mut file).unwrap();
+        twinlaw_runtime::write_suffix(world.replica(sender), &Contents::Beyond(frontier), &mut file).unwrap();
         file
     };
     for shift in 0..20 {
@@ -96,7 +97,7 @@ fn a_file_for_an_earlier_releases_frontier_repeats_one_pack_of_a_chain_in_which_
     world.start(tablet).unwrap();
     for _ in 0..3 {
         count(&mut world, tablet, "A");
-        world.replica(tablet).seal(Vec::new()).unwrap();
+        world.replica(tablet).as_tablet().seal(Vec::new()).unwrap();
     }
     assert_eq!(world.import(there, &file_of(&world, tablet)).unwrap().entries, 3);
 }

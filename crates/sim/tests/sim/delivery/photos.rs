@@ -3,10 +3,11 @@
 use super::*;
 use crate::split_fleet::count;
 use twinlaw_runtime::Code;
+use twinlaw_runtime::Roles;
 
 fn everything(world: &World, node: NodeId) -> Vec<u8> {
     let mut file = Vec::new();
-    world.replica(node).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(node), &Contents::Everything, &mut file).unwrap();
     file
 }
 
@@ -60,7 +61,7 @@ fn a_photo_does_not_travel_with_a_pack_that_it_merely_follows_in_a_log() {
     let [writer, other, carrier] = tablets(&mut world);
     lose_a_photo(&mut world, writer, plant);
     repeat(&mut world, writer);
-    world.replica(writer).seal(Vec::new()).unwrap();
+    world.replica(writer).as_tablet().seal(Vec::new()).unwrap();
     let photo = photograph(&mut world, other, 2);
     let file = everything(&world, other);
     world.import(writer, packs(&file).iter().find(|pack| pack.len() > 100_000).unwrap()).unwrap();
@@ -266,7 +267,7 @@ fn a_lost_photo_of_a_deferred_shift_costs_each_sync_one_short_question_until_it_
     world.sync(writer, plant).unwrap();
     let backup = world.run_backup(writer);
     count(&mut world, writer, "A");
-    world.replica(writer).seal(Vec::new()).unwrap();
+    world.replica(writer).as_tablet().seal(Vec::new()).unwrap();
     let photo = photograph(&mut world, writer, 1);
     let file = everything(&world, writer);
     let last = packs(&without_photos(&file)).pop().unwrap().to_vec();
@@ -319,8 +320,12 @@ fn a_repeated_calls_photo_is_unsent_for_its_part() {
     repeat(&mut world, writer);
     for _ in 0..2 {
         let (delivered, mut parts) = (world.status(writer).unwrap().exchange.delivered, Vec::new());
-        world.replica(writer).unsent_by_part(&delivered, |part, count| parts.push((part.to_owned(), count))).unwrap();
+        world
+            .replica(writer)
+            .as_tablet()
+            .unsent_by_part(&delivered, |part, count| parts.push((part.to_owned(), count)))
+            .unwrap();
         assert_eq!(parts, [("A".to_owned(), 1)]);
-        world.replica(writer).seal(Vec::new()).unwrap();
+        world.replica(writer).as_tablet().seal(Vec::new()).unwrap();
     }
 }

@@ -83,7 +83,7 @@ fn a_tablet_fetches_a_revocation_that_it_could_only_carry() {
     revoke(&mut world, writer, revoked);
     count(&mut world, writer, "A");
     let mut file = Vec::new();
-    world.replica(writer).write_suffix(&Contents::Everything, &mut file).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(writer), &Contents::Everything, &mut file).unwrap();
     world.sync(writer, good).unwrap();
     world.run_for(10_000);
     // The log refuses the decree, so it goes to the shelf with the rest of the file.

@@ -1,6 +1,7 @@
 //! A part that joins a list waits until the tablet can show it whole.
 
 use super::*;
+use twinlaw_runtime::Roles;
 
 /// The plant has deferred a shift on A and B for good, and has holds on B and C. The tablet shows that shift on A.
 fn with_a_deferred_shift(list: &[&str]) -> (World, NodeId, NodeId) {
@@ -31,18 +32,18 @@ fn a_part_that_joins_a_list_is_served_if_a_shift_that_the_plant_has_deferred_has
 fn only_the_parts_that_a_deferred_shift_writes_to_wait() {
     let (mut world, plant, tablet) = with_a_deferred_shift(&["A", "C"]);
     count(&mut world, tablet, "C");
-    world.replica(tablet).seal(Vec::new()).unwrap();
+    world.replica(tablet).as_tablet().seal(Vec::new()).unwrap();
     world.follow(tablet, &["A"]).unwrap();
     // The plant cannot add that shift's run on X, whose parent it lacks.
     world.follow(tablet, &["A", "B", "C", "X"]).unwrap();
-    assert_eq!(world.replica(tablet).unsynced_parts().unwrap(), ["C"]);
+    assert_eq!(world.replica(tablet).as_tablet().unsynced_parts().unwrap(), ["C"]);
     for _ in 0..2 {
         assert_eq!(world.sync(tablet, plant).unwrap_err().kind(), Code::Deferred);
         assert_eq!(world.read(tablet, "C").unwrap()["status"], "held");
         assert!(["B", "X"].iter().all(|part| world.read(tablet, part).is_err()), "it would show half of the shift");
         world.run_for(1_000);
         world.restart(tablet);
-        assert!(world.replica(tablet).unsynced_parts().unwrap().is_empty());
+        assert!(world.replica(tablet).as_tablet().unsynced_parts().unwrap().is_empty());
     }
 }
 
@@ -85,7 +86,7 @@ fn a_tablet_that_follows_everything_withholds_the_parts_that_joined_until_it_has
             assert_eq!(world.sync(tablet, near).unwrap_err().kind(), Code::Deferred);
             if builds_on_it {
                 ["A", "new"].iter().for_each(|part| count(&mut world, tablet, part));
-                world.replica(tablet).seal(Vec::new()).unwrap();
+                world.replica(tablet).as_tablet().seal(Vec::new()).unwrap();
                 assert_eq!(world.read(tablet, "new").unwrap_err().kind(), Code::Deferred);
             }
             assert!(["A", "C"].iter().all(|part| world.read(tablet, part).unwrap()["status"] == "held"));
@@ -109,7 +110,7 @@ fn a_tablet_that_follows_everything_withholds_the_parts_that_joined_until_it_has
         }
         world.sync(tablet, far).unwrap();
         assert_eq!(held(&world, tablet), [true; 2]);
-        assert!(world.replica(tablet).list_before_growth().is_none());
+        assert!(world.replica(tablet).as_tablet().list_before_growth().is_none());
     }
 }
 
@@ -126,7 +127,7 @@ fn no_node_reads_a_withheld_part_at_a_frontier_from_that_time() {
             world.sync(tablet, far).unwrap();
         } else {
             let mut file = Vec::new();
-            world.replica(far).write_suffix(&Contents::Beyond(frontier.clone()), &mut file).unwrap();
+            twinlaw_runtime::write_suffix(world.replica(far), &Contents::Beyond(frontier.clone()), &mut file).unwrap();
             world.import(tablet, &file).unwrap();
         }
         assert_eq!(held(&world, tablet), [true; 2]);
@@ -262,7 +263,7 @@ fn a_part_that_joins_with_only_the_tablets_own_patches_waits_until_it_is_served(
         world.order(plant, HOLD_BOTH).unwrap();
         world.sync(tablet, plant).unwrap();
         count(&mut world, tablet, "B");
-        is_sealed.then(|| world.replica(tablet).seal(Vec::new()).unwrap());
+        is_sealed.then(|| world.replica(tablet).as_tablet().seal(Vec::new()).unwrap());
         world.set_work_list(tablet, list.clone()).unwrap();
         world.restart(tablet);
         assert_eq!(world.read(tablet, "B").unwrap_err().kind(), Code::Deferred);

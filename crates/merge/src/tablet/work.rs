@@ -1,0 +1,110 @@
+//! The work list as an inspector needs it: how each part stands, what is still to measure, and what is still to send.
+
+use crate::Tablet;
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+use twinlaw_exchange::{Delivered, WorkList};
+use twinlaw_files::{SEQUENCE, plan_order};
+use twinlaw_laws::{State, Status, ToDo};
+use twinlaw_replica::recall::awaited::once_recalled;
+use twinlaw_replica::{Component, Result, Showing};
+
+#[derive(Debug, Clone)]
+pub struct WorkQuery {
+    /// By default, those on the work list and any other with something unsent.
+    pub parts: Option<BTreeSet<String>>,
+    /// Only the parts whose names come after this.
+    pub after: String,
+    pub limit: usize,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct Work {
+    pub part: String,
+    /// None if the tablet holds nothing of it, or withholds it until the next sync.
+    pub status: Option<Status>,
+    /// See [`Status::is_marked_by`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unreleased_component: Option<Component>,
+    /// It is not followed, is withheld, or has joined the list since the last sync with a plant. So what is shown may be of any age.
+    /// Or a recall will make it worse.
+    pub stale: bool,
+    /// The names of those in force. With none, the tablet does not know what to measure.
+    pub revisions: Vec<String>,
+    /// In [the plan's order](plan_order). A value that a recall will void does not count.
+    pub to_do: Vec<ToDo>,
+    /// Its entries and photos that no plant is known to have saved.
+    pub unsent: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct WorkPage {
+    /// By name.
+    pub parts: Vec<Work>,
+    /// The `after` of the next page, unless this is the last.
+    pub next: Option<String>,
+}
+
+/// With whether it is an assembly.
+fn of_state(part: &str, state: &State, recalls: &State) -> (Work, bool) {
+    let to_do = once_recalled(recalls, part, state).as_ref().unwrap_or(state).to_do();
+    let placed = to_do.into_iter().map(|it| (state.field_of_line(&it.characteristic, SEQUENCE), it));
+    let mut placed = Vec::from_iter(placed);
+    placed.sort_by(|a, b| plan_order((a.0, &a.1.characteristic), (b.0, &b.1.characteristic)));
+    let to_do = placed.into_iter().map(|(_, it)| it).collect();
+    let revisions = state.revision_names().map(str::to_owned).collect();
+    (Work { status: Some(state.status()), revisions, to_do, ..Work::default() }, state.components().next().is_some())
+}
+
+impl Tablet {
+    /// Each part is shown as it stands when its turn comes, so that a long list holds up no recording.
+    pub fn work(&self, delivered: &Delivered, query: &WorkQuery) -> Result<WorkPage> {
+        let mut names = self.names_for(delivered, query)?;
+        let has_more = names.len() > query.limit;
+        names.truncate(query.limit);
+        let withheld = self.reader().withheld()?;
+        let (mut parts, mut assemblies) = (Vec::new(), BTreeSet::new());
+        for part in names {
+            let is_recalled = self.awaits_a_recall(&part, true);
+            let mut reader = self.reader();
+            let recalls = reader.state(twinlaw_laws::RECALLS, None, |state, _| state.clone())?.unwrap_or_default();
+            reader.passing = true;
+            let showing = withheld.showing(&part)?;
+            let shown = match showing {
+                Showing::Withheld => None,
+                _ => reader.state(&part, None, |state, _| of_state(&part, state, &recalls))?,
+            };
+            let (work, is_assembly) = shown.unwrap_or_default();
+            assemblies.extend(is_assembly.then(|| part.clone()));
+            parts.push(Work { stale: is_recalled || showing != Showing::Current, part, ..work });
+        }
+        let mut worst = if assemblies.is_empty() { BTreeMap::new() } else { self.worst_components(assemblies)? };
+        for work in &mut parts {
+            let marks = |it: &Component| work.status.is_some_and(|status| status.is_marked_by(it.status));
+            work.unreleased_component = worst.remove(&work.part).filter(marks);
+        }
+        // Counted last, so that a value which is recorded meanwhile is never shown as sent.
+        self.unsent_by_part(delivered, |part, count| {
+            if let Ok(index) = parts.binary_search_by(|work| work.part.as_str().cmp(part)) {
+                parts[index].unsent += count;
+            }
+        })?;
+        Ok(WorkPage { next: parts.last().filter(|_| has_more).map(|last| last.part.clone()), parts })
+    }
+
+    /// Ascending, and more than the limit if there is another page.
+    fn names_for(&self, delivered: &Delivered, WorkQuery { parts, after, limit }: &WorkQuery) -> Result<Vec<String>> {
+        let page_of = |parts: &BTreeSet<String>| {
+            let later = parts.range::<str, _>((Excluded(after.as_str()), Unbounded));
+            Vec::from_iter(later.take(limit.saturating_add(1)).cloned())
+        };
+        let mut names = match (parts, &*self.work_list()) {
+            (Some(parts), _) => return Ok(page_of(parts)),
+            (None, WorkList::Parts(parts)) => BTreeSet::from_iter(page_of(parts)),
+            (None, WorkList::All) => self.held_parts_after(after, limit.saturating_add(1))?,
+        };
+        self.unsent_by_part(delivered, |part, _| _ = names.insert(part.to_owned()))?;
+        Ok(page_of(&names))
+    }
+}

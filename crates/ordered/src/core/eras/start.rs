@@ -1,0 +1,142 @@
+//! What a starting plant needs of the archive. `--start-alone` waives none of it.
+
+use super::Eras;
+use crate::core::PlantCore;
+use crate::eras::DOUBT_NOTE;
+use twinlaw_exchange::{Class, Provenance};
+use twinlaw_replica::Result;
+
+const REMEDY: &str = "To give that archive up, start this plant without its --archive, but it may then answer without \
+    history that only that archive has";
+const UNTRUSTING: &str = "it must first hear a plant that knows the fleet. If there is none, start this plant once with \
+    --start-alone";
+const NOTING: &str = "noting that an archive is still to be heard";
+
+pub(super) fn describe_doubt(place: Option<String>) -> String {
+    let why = place.map_or(String::new(), |place| format!(". {place}. {REMEDY}"));
+    format!("this plant was rebuilt, and reads and releases no part until it has all that each archive has{why}")
+}
+
+impl PlantCore {
+    /// Whether this plant has never been ready with its disk, or a snapshot has put that back, and no plant that is free of doubt
+    /// has shown what that disk lacks.
+    pub(super) fn relies_on_archive(&self) -> bool {
+        let is_put_back = self.eras.as_ref().is_some_and(|eras| eras.report.is_put_back);
+        let has_forgotten = is_put_back || self.replica.provenance() != Provenance::New;
+        (is_put_back || !self.exchange.is_established()) && !self.has_met_sure_plant(has_forgotten)
+    }
+
+    /// Call this just before the plant becomes ready.
+    pub(in crate::core) fn end_wait_for_archive(&mut self) {
+        self.eras.iter_mut().for_each(|eras| eras.look_again());
+    }
+
+    /// The doubt is saved before the plant is ready, since any later start passes for a plain restart.
+    pub(super) fn note_doubt(&mut self) {
+        if self.replica.waiting_for().is_some_and(|reason| reason == NOTING) {
+            self.set_doubt(true);
+        }
+        self.exchange.set_doubt(self.replica.require_no_doubt().err().map(|doubt| doubt.to_string()));
+    }
+
+    fn must_note_doubt(&self) -> bool {
+        let has_doubt = |eras: &Eras| eras.report.places.doubted().is_some() && !eras.report.places.tips().is_empty();
+        self.eras.as_deref().is_some_and(has_doubt)
+            && self.relies_on_archive()
+            && self.replica.note(DOUBT_NOTE).is_none()
+    }
+
+    /// Call this after each round.
+    pub(super) fn review_doubt(&mut self) {
+        let Some(eras) = self.eras.as_ref().filter(|eras| eras.is_in_doubt) else { return };
+        let doubted = eras.report.places.doubted().or_else(|| eras.report.places.unknown());
+        match eras.report.unheard().is_none() && eras.report.lacked.iter().all(|tip| eras.merges.is_refused(*tip)) {
+            true => self.set_doubt(false),
+            false => self.replica.set_doubt(Some(describe_doubt(doubted))),
+        }
+    }
+
+    fn set_doubt(&mut self, is_in_doubt: bool) {
+        let Some(eras) = &mut self.eras else { return };
+        eras.is_in_doubt = is_in_doubt;
+        self.replica.set_doubt(is_in_doubt.then(|| describe_doubt(eras.report.places.doubted())));
+        self.job(
+            Class::Urgent,
+            // Two such jobs may run in either order.
+            |replica| replica.set_note(DOUBT_NOTE, replica.require_no_doubt().is_err().then_some(&[])),
+            |_, saved| saved.unwrap_or_else(|error| tracing::warn!(%error, "cannot note which archives were heard")),
+        );
+    }
+
+    /// An empty folder beside a sound archive keeps no rebuilt plant from taking holds. But it may be a share that is not mounted,
+    /// and has the only copy of a later hold.
+    pub(in crate::core) fn check_archives_heard(&self) -> Result<()> {
+        self.replica.require_no_doubt()
+    }
+
+    /// If it `must_be_unbroken`, that plant must also have run since it had all of this one's ticks.
+    fn has_met_sure_plant(&self, must_be_unbroken: bool) -> bool {
+        let is_sure =
+            |plant| self.eras.iter().any(|eras| eras.turns.words.others.get(&plant).is_some_and(|it| it.is_sure));
+        let mut plants = self.exchange.plants().filter(|plant| plant.standing.is_unbroken || !must_be_unbroken);
+        plants.any(|plant| plant.caught_up && is_sure((plant.enrolment.id(), plant.start)))
+    }
+
+    /// All that a start waits for, given its reason to wait for `plants`. A plant that answers is not to blame if its history
+    /// cannot be admitted without the archive.
+    pub(in crate::core) fn with_wait_for_archive(&self, plants: Option<String>) -> Option<String> {
+        let archive = self.reason_to_wait_for_archive();
+        let Some(plants) = plants else {
+            return archive.or_else(|| self.must_note_doubt().then(|| NOTING.to_owned()));
+        };
+        let is_behind = self.exchange.plants().any(|it| it.responsive && it.ready && !it.caught_up);
+        let failure = self.eras.as_ref().filter(|_| is_behind).and_then(|eras| {
+            let needs_archive = eras.turns.words.others.values().any(|word| word.has_floor);
+            eras.report.problem.clone().filter(|_| needs_archive).or_else(|| self.exchange.why_fetches_stall())
+        });
+        Some(match (failure, archive) {
+            (Some(failure), _) => format!("it needs the archive to catch up with the other plants, but {failure}"),
+            (None, Some(archive)) if is_behind => archive,
+            (None, Some(archive)) => format!("{archive}. It is also {plants}"),
+            (None, None) => plants,
+        })
+    }
+
+    fn reason_to_wait_for_archive(&self) -> Option<String> {
+        match &self.eras {
+            Some(eras) => self.reason_to_wait_for_own_archive(eras),
+            None => self.reason_to_wait_for_others_archives(),
+        }
+    }
+
+    /// See [`Word::awaits_archive`](super::words::Word::awaits_archive).
+    pub(super) fn awaits_archive(&self) -> bool {
+        self.replica.require_no_doubt().is_err()
+            || (!self.replica.is_ready() && self.with_wait_for_archive(None).is_some())
+    }
+
+    fn reason_to_wait_for_own_archive(&self, eras: &Eras) -> Option<String> {
+        let (now_ms, turn_ms) = (self.now.steady_ms, self.config.tuning.era_turn_ms);
+        if self.replica.store().is_to_leap() {
+            return Some("starting again from the archive's latest era".to_owned());
+        }
+        let (report, relies_on_archive) = (&eras.report, self.relies_on_archive());
+        if eras.asked_ms.is_none() {
+            // A snapshot leaves no trace, so even a plain restart looks, unless a running plant has done that.
+            let is_curious = !self.exchange.is_established() || !self.has_met_sure_plant(false);
+            let is_looking = relies_on_archive || (is_curious && now_ms < eras.started_ms + turn_ms);
+            return is_looking.then(|| "looking for later history in the archive".to_owned());
+        }
+        if let Some(unknown) = report.places.unknown().filter(|_| relies_on_archive) {
+            return Some(format!("waiting for an archive that may have later history. {unknown}. {REMEDY}"));
+        }
+        if let Some(unread) = report.unread.as_ref().filter(|_| relies_on_archive) {
+            return Some(format!("waiting for the archive, whose {unread}"));
+        }
+        let tip = self.awaited_tips(eras).into_iter().rfind(|tip| !eras.merges.is_refused(*tip))?;
+        let problem = report.problem.clone().or_else(|| eras.merges.problem());
+        let problem = problem.or_else(|| (!self.knows_whom_to_trust(eras)).then(|| UNTRUSTING.to_owned()));
+        let problem = problem.map_or(String::new(), |problem| format!(", but {problem}"));
+        Some(format!("catching up with era {} of the archive{problem}", tip.number))
+    }
+}

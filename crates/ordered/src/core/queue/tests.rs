@@ -1,0 +1,161 @@
+use super::*;
+
+const NONE: BTreeSet<u64> = BTreeSet::new();
+
+fn order(key: &str, kind: &str, parts: &[&str], padding: usize) -> WaitingOrder {
+    let fields = if kind == "hold" { r#","ref":"H","text":"check""# } else { "" };
+    let steps: Vec<_> = parts.iter().map(|part| format!(r#"{{"kind":"{kind}","part":"{part}"{fields}}}"#)).collect();
+    let json = format!(r#"{{"key":"{key}","by":"q","steps":[{}]}}{}"#, steps.join(","), " ".repeat(padding));
+    WaitingOrder::parse(json.as_bytes(), "token").unwrap()
+}
+
+fn keys(orders: &[Submitted]) -> Vec<&str> {
+    orders.iter().map(|submitted| submitted.order.key()).collect()
+}
+
+#[test]
+fn holds_pass_other_orders_but_never_one_on_the_same_part() {
+    let mut queue = Queue::default();
+    let orders = [("a", "release", "A"), ("b", "release", "B"), ("hold-a", "hold", "A"), ("hold-c", "hold", "C")];
+    orders.into_iter().for_each(|(key, kind, part)| queue.submit(order(key, kind, &[part], 0), None, 0));
+    assert_eq!(keys(&queue.take(8, &NONE)), ["hold-c", "a", "hold-a", "b"]);
+}
+
+#[test]
+fn a_flood_of_holds_leaves_room_for_the_oldest() {
+    let mut queue = Queue::default();
+    queue.submit(order("old", "release", &["A"], 0), None, 0);
+    (0..100).for_each(|index| queue.submit(order("hold", "hold", &[&index.to_string()], 0), None, 0));
+    assert_eq!(keys(&queue.take(8, &NONE))[6..], ["hold", "old"]);
+}
+
+#[test]
+fn an_order_whose_client_has_gone_is_dropped_and_a_hold_only_from_a_long_queue() {
+    for (others, left) in [(0, 1), (pressure::SHORT_QUEUE, 0)] {
+        let mut queue = Queue::default();
+        for kind in ["hold", "release"] {
+            queue.submit(order("gone", kind, &["A"], 0).for_client(&Arc::new(())), Some(Box::new(drop)), 0);
+        }
+        (0..others).for_each(|_| queue.submit(order("waits", "release", &["B"], 0), Some(Box::new(drop)), 0));
+        assert_eq!(keys(&queue.take(1_000, &NONE)).iter().filter(|key| **key == "gone").count(), left);
+        assert_eq!((queue.len(), queue.size_bytes()), (0, 0));
+    }
+}
+
+#[test]
+fn one_very_large_order_is_warm_at_a_time_and_holds_up_no_small_one() {
+    let mut queue = Queue::default();
+    ["A", "B"].into_iter().for_each(|part| queue.submit(order(part, "hold", &[part], 3 << 20), None, 0));
+    queue.submit(order("small", "release", &["C"], 0), None, 0);
+    let first = queue.take_cold(false);
+    assert_eq!((first.len(), queue.take_cold(false).len()), (1, 0));
+    assert_eq!(keys(&queue.take(8, &NONE)), ["small"]);
+    queue.on_warmed(&[first[0].0], &Arc::default());
+    assert!(queue.take_cold(false).is_empty());
+    assert_eq!(keys(&queue.take(8, &NONE)), ["A"]);
+    assert_eq!(queue.take_cold(false)[0].1.key(), "B");
+}
+
+#[test]
+fn each_parts_orders_are_decided_in_turn_however_they_are_warmed_parked_and_put_back() {
+    for seed in 0..50 {
+        let (mut rng, mut queue) = (fastrand::Rng::with_seed(seed), Queue::default());
+        let (mut warming, mut parked, mut last, mut decided) = (Vec::new(), Vec::new(), BTreeMap::new(), 0);
+        for step in 0..4_000 {
+            parked.extract_if(.., |_| rng.u8(..4) == 0).for_each(|ticket| _ = queue.wake(ticket, 0));
+            if step < 300 {
+                let parts = [0, 1].map(|_| rng.u8(..12).to_string());
+                let (kind, padding) =
+                    (["hold", "release"][rng.usize(..2)], LARGE_ORDER_BYTES * usize::from(rng.u8(..9) == 0));
+                queue.submit(order("key", kind, &[&parts[0], &parts[1]], padding), Some(Box::new(drop)), 0);
+            }
+            warming.extend(queue.take_cold(false).into_iter().map(|(ticket, _)| ticket));
+            queue.on_warmed(&Vec::from_iter(warming.extract_if(.., |_| rng.bool())), &Arc::default());
+            let mut taken = queue.take(rng.usize(..8), &NONE);
+            for submitted in taken.split_off(rng.usize(..=taken.len())) {
+                let is_cold = submitted.warmed.is_none() && rng.bool();
+                match rng.u8(..4) {
+                    0 => parked.push(queue.park(submitted)),
+                    _ => queue.put_back(submitted, is_cold),
+                }
+            }
+            for submitted in taken {
+                for part in submitted.order.part_hashes() {
+                    assert!(last.insert(*part, submitted.ticket) < Some(submitted.ticket), "seed {seed}");
+                }
+                decided += 1;
+            }
+        }
+        assert_eq!((decided, queue.lines.len(), queue.warm_large_bytes, queue.asked), (300, 0, 0, 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_large_order_behind_a_parked_one_takes_no_room_from_it() {
+    let mut queue = Queue::default();
+    queue.submit(order("first", "release", &["A"], 3 << 20), None, 0);
+    let warm = |queue: &mut Queue| {
+        let tickets = Vec::from_iter(queue.take_cold(false).into_iter().map(|(ticket, _)| ticket));
+        queue.on_warmed(&tickets, &Arc::default());
+    };
+    warm(&mut queue);
+    let first = queue.take(8, &NONE).remove(0);
+    queue.submit(order("second", "hold", &["A"], 3 << 20), None, 0);
+    warm(&mut queue);
+    let ticket = queue.park(first);
+    queue.submit(order("third", "hold", &["A"], 0), Some(Box::new(drop)), 0);
+    assert!(queue.take_cold(false).is_empty() && queue.take(8, &NONE).is_empty());
+    queue.wake(ticket, 0);
+    for expected in [&["first"][..], &["second", "third"]] {
+        warm(&mut queue);
+        assert_eq!(keys(&queue.take(8, &NONE)), expected);
+    }
+}
+
+#[test]
+fn a_parked_order_whose_client_has_gone_gives_up_its_place() {
+    let (mut queue, client) = (Queue::default(), Arc::new(()));
+    queue.submit(order("gone", "release", &["A"], 0).for_client(&client), Some(Box::new(drop)), 0);
+    let gone = queue.take(8, &NONE).remove(0);
+    let ticket = queue.park(gone);
+    queue.submit(order("hold", "hold", &["A"], 0), Some(Box::new(drop)), 0);
+    assert_eq!((queue.asked(), queue.moving()), (0, 0));
+    drop(client);
+    queue.drop_abandoned(0);
+    assert_eq!(keys(&queue.take(8, &NONE)), ["hold"]);
+    assert!(queue.wake(ticket, 0).is_none());
+}
+
+#[test]
+fn an_order_that_is_held_up_leaves_its_line_once_its_token_is_removed() {
+    #[derive(Debug)]
+    struct Removed;
+    impl crate::Authority for Removed {
+        fn check(&self) -> Result<()> {
+            Err(twinlaw_replica::Error::new(twinlaw_replica::Code::Unauthorized, "removed"))
+        }
+    }
+    let (mut queue, (sender, answers)) = (Queue::default(), std::sync::mpsc::channel());
+    let reply = move |answer: Result<OrderAnswer>| sender.send(answer.err().map(|error| error.kind())).unwrap();
+    queue.submit(order("removed", "release", &["A"], 0).under(Arc::new(Removed)), Some(Box::new(reply)), 0);
+    let removed = queue.take(8, &NONE).remove(0);
+    queue.park(removed);
+    queue.submit(order("hold", "hold", &["A"], 0), Some(Box::new(drop)), 0);
+    queue.drop_abandoned(0);
+    assert_eq!(keys(&queue.take(8, &NONE)), ["hold"]);
+    assert_eq!(answers.try_recv(), Ok(Some(twinlaw_replica::Code::Unauthorized)));
+}
+
+#[test]
+fn a_cold_hold_shares_its_job_with_no_other_kind_of_order() {
+    let mut queue = Queue { all_cold_until_ms: 1, ..Queue::default() };
+    let take = |queue: &mut Queue, is_only_for_holds| {
+        String::from_iter(queue.take_cold(is_only_for_holds).iter().map(|(_, order)| order.key()))
+    };
+    for (part, kind) in [("A", "release"), ("B", "hold"), ("C", "release"), ("D", "hold")] {
+        queue.submit(order(part, kind, &[part], 0), None, 0);
+    }
+    assert_eq!(take(&mut queue, false), "AC");
+    queue.submit(order("E", "release", &["E"], 0), None, 0);
+    assert_eq!([true, true, false].map(|is_only_for_holds| take(&mut queue, is_only_for_holds)), ["BD", "", "E"]);
+}

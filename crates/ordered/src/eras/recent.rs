@@ -1,0 +1,213 @@
+//! Keeping the old history of recent parts in the cache on disk, so that work on them never waits for the archive.
+//!
+//! A part is *recent* while it has a run in the log. After a start and before each rise of the floor, the plant works out
+//! anew which blocks those parts need. In between, it adds the parts that come back.
+
+use crate::Plant;
+use foldhash::{HashMap, HashSet};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use twinlaw_archive::{Archive, ColdBlock, gather, listing};
+use twinlaw_history::{Hash, Pack, PlanId};
+use twinlaw_replica::Result;
+use twinlaw_store::{LogPosition, Snapshot};
+
+/// A start looks for parts that have come back only in this much of the log's end.
+const SKIMMED_BYTES_MAX: u64 = 256 << 20;
+/// These bound the work and the memory of one rise.
+const PARTS_MAX: usize = 200_000;
+const PLANS_MAX: usize = 4_096;
+const BATCH_PARTS: usize = 1_024;
+/// What the cache spends on listing a block.
+const ROW_BYTES: u64 = 36;
+
+/// The recent parts that are known to be in the archive too.
+#[derive(Default)]
+pub(crate) struct Recent {
+    /// Each with the position of its last run.
+    parts: HashMap<String, LogPosition>,
+    /// A part joins when an era takes its first run, or when it comes back. The log has been searched this far for each.
+    archived_through: LogPosition,
+    logged_through: LogPosition,
+    /// None if it must be worked out anew.
+    kept: Option<Kept>,
+}
+
+/// What the cache keeps for one floor.
+struct Kept {
+    floor: LogPosition,
+    blocks: HashSet<Hash>,
+    plans: BTreeSet<PlanId>,
+    room_bytes: u64,
+    /// Those of the blocks that the cache has yet to be told of.
+    new: Vec<ColdBlock>,
+}
+
+impl Kept {
+    /// Takes all of these blocks, or none if they do not fit.
+    fn take(&mut self, mut blocks: Vec<ColdBlock>) -> bool {
+        blocks.retain(|block| !self.blocks.contains(&block.hash()));
+        blocks.sort_unstable();
+        blocks.dedup();
+        let size_bytes = blocks.iter().map(|block| block.size_bytes() as u64 + ROW_BYTES).sum();
+        let Some(left_bytes) = self.room_bytes.checked_sub(size_bytes) else { return false };
+        self.room_bytes = left_bytes;
+        self.blocks.extend(blocks.iter().map(ColdBlock::hash));
+        self.new.append(&mut blocks);
+        true
+    }
+}
+
+impl Plant {
+    /// `next` is the store as it is, or as it will be after a rise. It waits for the archive.
+    pub(crate) fn keep_recent(&self, archive: &Archive, next: &Snapshot) -> Result<()> {
+        let (recent, floor) = (&mut *self.state().recent.lock(), next.floor_position());
+        let eighth_bytes = self.options.store.archive_disk_bytes / 8;
+        if eighth_bytes == 0 || next.floor().is_none() {
+            return Ok(());
+        }
+        let mut kept =
+            match recent.kept.take().filter(|kept| kept.floor == floor && kept.room_bytes >= eighth_bytes / 2) {
+                Some(mut kept) => {
+                    let returned = self.note_old_parts(recent, next, recent.logged_through..next.position())?;
+                    recent.logged_through = next.position();
+                    self.take_parts(next, &mut kept, &returned)?;
+                    kept
+                }
+                None => {
+                    let parts = self.recent_parts(recent, next)?;
+                    let (mut kept, mut left_out) = self.choose(next, &parts, 5 * eighth_bytes)?;
+                    if !left_out.is_empty() {
+                        (kept, left_out) =
+                            self.choose(next, &self.by_worth(next, recent, &parts)?, 5 * eighth_bytes)?;
+                        tracing::debug!(recent = parts.len(), left_out = left_out.len(), "the cache lacks room");
+                    }
+                    // They are forgotten until their next run.
+                    left_out.iter().for_each(|part| _ = recent.parts.remove(part));
+                    next.blocks().keep_only(&kept.new);
+                    Kept { room_bytes: kept.room_bytes + eighth_bytes, ..kept }
+                }
+            };
+        next.blocks().keep(&std::mem::take(&mut kept.new), archive)?;
+        recent.kept = Some(kept);
+        Ok(())
+    }
+
+    /// For each of some things, what `read` gives and the blocks that it uses.
+    fn listing<I, T>(
+        &self,
+        things: &[I],
+        read: impl Fn(&I) -> twinlaw_store::Result<T>,
+    ) -> Result<Vec<(T, Vec<ColdBlock>)>> {
+        let listed = |thing| {
+            let (found, used) = listing(|| read(thing));
+            Ok((found?, used))
+        };
+        self.fetching(|| gather(things.iter().map(listed)))
+    }
+
+    /// What the work on any part may need.
+    fn take_shared(&self, next: &Snapshot, kept: &mut Kept) -> Result<()> {
+        let touches: [fn(&Snapshot) -> _; 4] = [
+            Snapshot::touch_for_ticks,
+            |it| it.touch_lanes([twinlaw_laws::RECALLS]),
+            Snapshot::touch_plans,
+            Snapshot::touch_adoptions,
+        ];
+        self.listing(&touches, |touch| touch(next))?.into_iter().for_each(|((), used)| _ = kept.take(used));
+        self.take_plans(next, kept, self.cached_plans())
+    }
+
+    /// They are read past their own cache, which a restart empties.
+    fn take_plans(&self, next: &Snapshot, kept: &mut Kept, plans: BTreeSet<PlanId>) -> Result<()> {
+        let new = Vec::from_iter(plans.into_iter().filter(|it| kept.plans.len() < PLANS_MAX && kept.plans.insert(*it)));
+        self.listing(&new, |plan| next.plan(*plan).map(drop))?.into_iter().for_each(|((), used)| _ = kept.take(used));
+        Ok(())
+    }
+
+    /// What to keep for these parts in their order, and those of them that do not fit.
+    fn choose(&self, next: &Snapshot, parts: &[String], room_bytes: u64) -> Result<(Kept, Vec<String>)> {
+        let (blocks, plans, new) = Default::default();
+        let mut kept = Kept { floor: next.floor_position(), blocks, plans, room_bytes, new };
+        self.take_shared(next, &mut kept)?;
+        self.take_parts(next, &mut kept, parts).map(|left_out| (kept, left_out))
+    }
+
+    /// Ascending by a part's age times its share of its pages. A page has other parts too, so by age alone, one list of scattered
+    /// parts would take the room of many whole lots.
+    fn by_worth(&self, next: &Snapshot, recent: &Recent, parts: &[String]) -> Result<Vec<String>> {
+        let mut ranked = Vec::new();
+        for parts in parts.chunks(BATCH_PARTS) {
+            let lanes = self.fetching(|| Ok(gather(parts.iter().map(|part| next.old_pages(part)))?))?;
+            let mut sharers = HashMap::<_, u64>::default();
+            lanes.iter().flatten().for_each(|(page, _)| *sharers.entry(page.hash()).or_default() += 1);
+            for (part, pages) in parts.iter().zip(&lanes) {
+                let share_bytes: u64 = pages.iter().map(|(it, _)| it.size_bytes() as u64 / sharers[&it.hash()]).sum();
+                ranked.push((share_bytes.saturating_mul(next.position().0 - recent.parts[part].0), part));
+            }
+        }
+        ranked.sort_unstable();
+        Ok(ranked.into_iter().map(|(_, part)| part.clone()).collect())
+    }
+
+    /// It gives the parts that do not fit.
+    fn take_parts(&self, next: &Snapshot, kept: &mut Kept, parts: &[String]) -> Result<Vec<String>> {
+        let (mut batches, mut left_out) = (parts.chunks(BATCH_PARTS), Vec::new());
+        for parts in batches.by_ref() {
+            let (found, before) = (self.listing(parts, |part| next.old_pages(part))?, left_out.len());
+            let plans = found.iter().flat_map(|(pages, _)| pages).flat_map(|(_, cited)| cited);
+            self.take_plans(next, kept, plans.copied().collect())?;
+            for (part, (pages, mut used)) in parts.iter().zip(found) {
+                used.extend(pages.iter().map(|(page, _)| *page));
+                left_out.extend((!kept.take(used)).then(|| part.clone()));
+            }
+            if left_out.len() - before > parts.len() / 2 {
+                break;
+            }
+        }
+        left_out.extend(batches.flatten().cloned());
+        Ok(left_out)
+    }
+
+    /// Notes the parts in this stretch of the log that will be recent, and may have a run in the archive. It gives those that
+    /// it did not know, the latest first.
+    fn note_old_parts(&self, recent: &mut Recent, next: &Snapshot, range: Range<LogPosition>) -> Result<Vec<String>> {
+        // It still has what is about to be dropped.
+        let (log, mut noted) = (self.store.snapshot(), Vec::new());
+        let mut packs = log.packs_between(range.start.max(log.floor_position())..range.end).peekable();
+        while packs.peek().is_some() {
+            let mut found = HashSet::<String>::default();
+            while let Some((_, bytes)) = packs.next_if(|_| found.len() < PARTS_MAX / 4).transpose()? {
+                Pack::parse(bytes, log.fleet())?
+                    .skim(|_, part, _| found.extend((!found.contains(part)).then(|| part.to_owned())))?;
+            }
+            let are_old = self.fetching(|| Ok(gather(found.iter().map(|part| next.may_be_old(part)))?))?;
+            for (part, _) in found.iter().zip(are_old).filter(|(_, is_old)| *is_old) {
+                let Some(last) = next.lane(part, next.floor_position())?.pop() else { continue };
+                let is_new = recent.parts.insert(part.clone(), last.position).is_none();
+                noted.extend(is_new.then(|| (Reverse(last.position), part.clone())));
+            }
+        }
+        noted.sort_unstable();
+        Ok(noted.into_iter().map(|(_, part)| part).collect())
+    }
+
+    /// The latest first.
+    fn recent_parts(&self, recent: &mut Recent, next: &Snapshot) -> Result<Vec<String>> {
+        let (floor, archived_end) = (next.floor_position(), next.end_of_era()?);
+        let stretches = self.store.closed().into_iter().map(|stretch| stretch.end);
+        let newest = stretches.filter(|end| end.0 + SKIMMED_BYTES_MAX < next.position().0).max().unwrap_or_default();
+        let from = if recent.logged_through == LogPosition(0) { newest } else { recent.logged_through };
+        self.note_old_parts(recent, next, recent.archived_through..archived_end)?;
+        self.note_old_parts(recent, next, from.max(archived_end)..next.position())?;
+        let parts = recent.parts.drain().filter(|(_, last)| *last >= floor);
+        let mut parts = Vec::from_iter(parts.map(|(part, last)| (Reverse(last), part)));
+        parts.sort_unstable();
+        parts.truncate(PARTS_MAX);
+        recent.parts = parts.iter().map(|(Reverse(last), part)| (part.clone(), *last)).collect();
+        // The era need not have every pack between the floor and its own end, so the next rise searches those again.
+        (recent.archived_through, recent.logged_through) = (floor, next.position());
+        Ok(parts.into_iter().map(|(_, part)| part).collect())
+    }
+}

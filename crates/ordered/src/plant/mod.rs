@@ -1,0 +1,27 @@
+//! What a plant does alone: judging orders, and committing them with their receipts as one tick.
+
+mod bench;
+mod budget;
+mod copies;
+mod culprit;
+mod folded;
+mod half_moves;
+mod order;
+mod overlay;
+mod pieces;
+mod repeats;
+mod revocation;
+mod standing;
+#[cfg(test)]
+mod tests;
+mod tick;
+mod undone;
+pub(crate) mod voids;
+
+pub use copies::{Copies, SiteCount};
+pub use order::{Answer, Authority, Decision, ORDER_BYTES_MAX, WaitingOrder};
+pub use overlay::Plant;
+pub use tick::{TickInput, TickOutput, Touch, Warmed};
+
+pub(crate) use folded::FoldedLane;
+pub(crate) use revocation::Revoking;

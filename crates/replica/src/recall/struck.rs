@@ -1,0 +1,149 @@
+//! Finding the released parts that have come to rest on values in question, and the holds for those that can be lifted.
+//!
+//! The catalogue folds each lane that changes, and marks the folds that may be owed a step. So a part with no strike costs no more than
+//! its status. The marks are saved with the catalogue, and a plant that starts looks at each marked part again.
+
+use super::Moment;
+use super::archived::UNFOLDED;
+use super::layers::Clue;
+use super::row::{MAY_BE_OWED, Row};
+use super::{Void, has_a_hold};
+use crate::{At, Replica, Result};
+use std::collections::BTreeMap;
+use twinlaw_history::Run;
+use twinlaw_history::entry::{Action, Body, Entry};
+use twinlaw_laws::{State, Status};
+use twinlaw_store::{Cursor, LogPosition, Snapshot};
+
+/// Where the log ended when the plant first ran a build with this sweep.
+const NOTE: &str = "struck-since";
+/// The parts that the catalogue has marked and that no sweep has taken yet, each with the position of its last run.
+#[derive(Default)]
+pub(crate) struct Marked {
+    parts: BTreeMap<String, u64>,
+    /// The marks in the catalogue's files are among them.
+    has_saved: bool,
+}
+
+impl Marked {
+    pub(super) fn add(&mut self, folds: &[(String, Row)]) {
+        self.parts
+            .extend(folds.iter().filter(|(_, row)| row.may_be_owed()).map(|(part, row)| (part.clone(), row.last)));
+    }
+}
+
+/// Whether a run can make a part released, or change what the part rests on.
+fn may_bear(run: &Run) -> bool {
+    run.entries().any(|(_, entry)| match entry {
+        Entry::Patch(patch) => matches!(patch.body, Body::Measure(_) | Body::Correct(_)),
+        Entry::Submission(order) => {
+            !order.steps.iter().all(|step| matches!(step.action, Action::Hold { .. } | Action::HoldLot { .. }))
+        }
+        _ => false,
+    })
+}
+
+/// Whether a plant that is not asked for this state's release may owe it a step.
+pub(super) fn is_watched(state: &State, status: Status) -> bool {
+    (status == Status::Released || state.has_a_struck_hold()) && state.may_be_owed_for_struck_values()
+}
+
+impl Moment<'_> {
+    /// What a marked part is owed when nobody asks for its release.
+    pub fn owed_for_struck_values(&self, part: &str) -> Result<Vec<Void>> {
+        if !self.has_changed_since_the_upgrade(part, true)? {
+            return Ok(Vec::new());
+        }
+        let look = |state: &State| is_watched(state, state.status()).then(|| state.clone());
+        let Some(state) = self.state_or_later(part, look)?.flatten() else { return Ok(Vec::new()) };
+        // The state may be later than this moment.
+        let steps =
+            self.replica.steps_for_struck_values(&self.replica.store().snapshot(), (part, &state), || Ok(()))?;
+        Ok(steps.into_iter().map(|step| (part.to_owned(), step)).collect())
+    }
+
+    /// Whether a part has a run since then that [may bear](may_bear) on it. One that `is_marked` has, if its runs have been dropped.
+    pub(super) fn has_changed_since_the_upgrade(&self, part: &str, is_marked: bool) -> Result<bool> {
+        let places = self.snapshot.lane(part, self.struck_since().max(self.snapshot.floor_position()))?;
+        for place in places.rchunks(1) {
+            if self.snapshot.load(part, place)?.iter().any(may_bear) {
+                return Ok(true);
+            }
+        }
+        Ok(places.is_empty() && is_marked)
+    }
+
+    pub(super) fn rests_on_values_in_question(&self, part: &str) -> Result<bool> {
+        let state = self.state(part, |state| state.may_be_owed_for_struck_values().then(|| state.clone()))?.flatten();
+        state.map_or(Ok(false), |state| Ok(state.rests_on_values_in_question(&self.lane(part, &At::Latest)?)))
+    }
+
+    pub fn struck_since(&self) -> LogPosition {
+        self.replica.watching_since(&self.snapshot).unwrap_or_default()
+    }
+}
+
+impl Replica {
+    /// The hold and the lifts that `part`, whose state is `state`, is owed for struck values. It calls `before_loading` unless the state
+    /// is enough to tell that there are none.
+    pub fn steps_for_struck_values(
+        &self,
+        snapshot: &Snapshot,
+        (part, state): (&str, &State),
+        before_loading: impl Fn() -> Result<()>,
+    ) -> Result<Vec<Action>> {
+        if !state.may_be_owed_for_struck_values() {
+            return Ok(Vec::new());
+        }
+        before_loading()?;
+        self.with_passing_lane(part, snapshot, |it| Ok(state.steps_for_struck_values(it.all.lane())))
+    }
+
+    /// Whether a part that reads `released` in this state is about to be held for its struck values.
+    pub fn awaits_a_struck_hold(&self, part: &str, state: &State) -> Result<bool> {
+        let snapshot = self.store().snapshot();
+        Ok(state.status() == Status::Released
+            && has_a_hold(&self.steps_for_struck_values(&snapshot, (part, state), || Ok(()))?)
+            && self.moment_of(snapshot).has_changed_since_the_upgrade(part, false)?)
+    }
+
+    /// Comes before a plant admits anything. The parts that were released until its first call are listed, and are not held.
+    pub fn begin_watching_struck_values(&self) {
+        let here = self.store().snapshot().cursor().to_string();
+        if self.note(NOTE).is_none()
+            && let Err(error) = self.set_note_at_least_in_memory(NOTE, here.as_bytes())
+        {
+            tracing::warn!(%error, "cannot note where the holds for struck values begin");
+        }
+    }
+
+    /// None until it has begun. A note that is not of this log counts as the log's start.
+    pub(super) fn watching_since(&self, snapshot: &Snapshot) -> Option<LogPosition> {
+        let note = self.note(NOTE)?;
+        let noted = str::from_utf8(&note).ok().and_then(|text| text.parse::<Cursor>().ok());
+        let is_of_this_log =
+            |it: &Cursor| snapshot.has_dropped(it.position()) || snapshot.continues(it).unwrap_or(false);
+        Some(noted.filter(is_of_this_log).unwrap_or_default().position())
+    }
+
+    /// Whether the catalogue has marked a part that no sweep has taken. The first call adds the marks of earlier starts, and must
+    /// follow a step of the catalogue.
+    pub fn has_marked_parts(&self) -> Result<bool> {
+        if !self.marked.lock().has_saved {
+            let clue = Clue { keys: vec![MAY_BE_OWED, UNFOLDED], since: u64::MAX };
+            let rows = self.mending_catalogue(|| {
+                let layers = self.catalogue.lock().layers.clone();
+                layers.search("", &clue).collect::<Result<Vec<_>>>()
+            })?;
+            let mut marked = self.marked.lock();
+            marked.add(&rows);
+            marked.has_saved = true;
+        }
+        Ok(!self.marked.lock().parts.is_empty())
+    }
+
+    /// Each part comes with the position of its last run.
+    pub fn take_marked_parts(&self) -> BTreeMap<String, u64> {
+        std::mem::take(&mut self.marked.lock().parts)
+    }
+}
