@@ -11,3 +11,4 @@
 - **Tried first:** Believing no tablet at all. A restored fleet of one then always needed an operator, which broke two earlier cases.
 - **Still open:** Plants that a copy of the fleet's folder enrolled while the original stayed in its place, if the first tablet to sync has not heard of them either.
   All three then have the bytes of a fleet of one plant, and a refusal is the first try above. `restored_founder_misses_plants_of_a_copied_root.py` is marked as failing.
+- **Since then:** No tablet is asked any more. See [founding](../founding.md), which replaced the simulator's tests of that.
