@@ -333,6 +333,24 @@ def go_on_alone(nemesis: Nemesis) -> None:
         event["until"] = now()
 
 
+def retire_in_doubt(nemesis: Nemesis) -> None:
+    """A bare majority is cut off, and one of its plants loses its disk. That side may then neither release nor retire."""
+    fleet, rng = nemesis.fleet, nemesis.rng
+    at, lost, *_ = plants = rng.sample(fleet.plants, len(fleet.plants) // 2 + 1)
+    rest = [plant.name for plant in fleet.plants if plant not in plants]
+    nemesis.copy(lost)
+    nemesis.split(plants + (tablets := rng.sample(fleet.tablets, 4)), "reset")
+    for node, restore in ((lost, 0.5), (tablets[0], 0)):
+        nemesis.lose_disk(node, restore)
+        nemesis.count += 1
+        nemesis.back_up(node, fleet.root / f"copy-{nemesis.count}")  # A nightly job, which may be refused now.
+    time.sleep(7)
+    done = cli("retire", "--data", at.data, *rest)
+    time.sleep(2)
+    told = {"named": rest, "exit": done.returncode, "counted": at.status().get("counted_plants", [])}
+    fleet.events.append(told | {"is": "retire-in-doubt", "node": at.name, "said": done.stderr[-400:].decode()})
+
+
 def at_site(nemesis: Nemesis) -> tuple[list[Node], list[Node]]:
     """The plants and the tablets of one site."""
     fleet, site = nemesis.fleet, nemesis.rng.randrange(nemesis.fleet.theme.sites)
@@ -440,8 +458,6 @@ def revoke(nemesis: Nemesis, node: Node, plant: Node) -> None:
     if any(name.startswith("plant") and name != node.name for name in nemesis.cut.get("side", [])):
         nemesis.command("revoke across a split", plant, int(b"--allow-stale" not in done.stderr), done.stderr)
         done = cli(*words, "--allow-stale") if done.returncode else done
-    elif b"could have made eras" in done.stderr and not nemesis.fleet.archives:
-        done = cli(*words, "--allow-stale")  # As the manual says for a fleet that never had an archive.
     nemesis.command("revoke", plant, done.returncode, done.stderr)
     nemesis.note("revoke", node=node.name, writer=writer, at=plant.name, at_life=plant.life, began=began)
 

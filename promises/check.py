@@ -8,6 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import check_aged
+import check_current
 import check_end
 import check_equals
 import check_fresh
@@ -18,6 +19,7 @@ import check_reads
 import check_saved
 import check_service
 import check_shown
+import check_struck
 import check_tables
 from checking import Judge
 from record import Record, load
@@ -33,6 +35,7 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_shown.shown,
     check_reads.positions,
     check_reads.readings,
+    check_reads.finalised_laws,
     check_reads.denials,
     check_reads.deep_reads,
     check_reads.deep_again,
@@ -44,6 +47,9 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_orders.recalls,
     check_orders.sinces,
     check_orders.revocations,
+    check_struck.holds,
+    check_current.exports,
+    check_current.repeated_releases,
     check_lots.releases,
     check_lots.holds,
     check_lots.dry_runs,
@@ -55,6 +61,9 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_tables.rows,
     check_tables.wholes,
     check_members.counting,
+    check_members.founding,
+    check_members.forces,
+    check_members.majorities,
     check_members.sites,
     check_end.agreement,
     check_end.tablets,

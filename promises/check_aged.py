@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 
 from checking import Judge, place, true_time
-from lane import heads
+from lane import heads, is_stand_in
 from record import Json
 
 GOOD = ("in-work", "released")
@@ -78,8 +78,14 @@ def budgets(judge: Judge) -> None:
     for load in judge.record.of("load"):
         loads[load["part"]].append(load)
     for part, calls in loads.items():
-        lane = judge.lanes[part]  # It may also have a plant's piece, void or hold.
-        rows = Counter(line.get("characteristic") for line in lane.among(lane.kinds["patch"]))
+        lane = judge.lanes[part]  # It may also have a plant's piece, void or hold, and a refused load's flags.
+        stand_ins = (
+            {line["id"] for line in lane.lines if is_stand_in(line)}
+            if any(it["code"] != 200 for it in calls)
+            else set()
+        )
+        saved = (it for it in lane.among(lane.kinds["patch"]) if stand_ins.isdisjoint([it["id"], it.get("target")]))
+        rows = Counter(line.get("characteristic") for line in saved)
         is_sent = rows.keys() <= {f"R{n}" for n in range(max(call["rows"] for call in calls))}
         due = max((it["rows"] for it in calls if it["code"] == 200 and not judge.losses.shift(it)), default=0)
         is_once = max(rows.values(), default=0) <= len({call["life"] for call in calls})

@@ -15,6 +15,7 @@ Promise = tuple[object, ...]  # The check's name, and whom it binds.
 TOUCH_S, BEHIND_S, FETCH_S, WARM_S = 5, 0.99, 0.49, 2
 LET_GO_S = 0.5  # How far the letting go may be from its line in the log, and from the stamps of the calls around it.
 LETS_GO = "lets go"
+CHANGES = ("join", "retire", "replace", "revoke")  # The faults that change who counts.
 
 
 class Moment(NamedTuple):
@@ -276,6 +277,19 @@ def beside(call: Json, split: Json) -> set[str]:
     return {name.removesuffix("-clone") for name in split["side" if call["node"] in split["side"] else "rest"]}
 
 
+def may_count(judge: Judge, call: Json, split: Json) -> tuple[set[str], set[str]]:
+    """The plants on the call's side of a split, and those together with the others that surely count."""
+    heard = counted(judge, call["t1"]) & beside(call, split)
+    return heard, settled(judge, call, split["t"], *CHANGES) | heard
+
+
+def lost_in(judge: Judge, split: Json, call: Json) -> set[str]:
+    """The plants that surely count, and were wiped or restored between the split and the call. Only a majority ends their doubt."""
+    losses = (it for it in judge.losses.lost if it["fault"] != "wide" and split["t"] < it["t"] < call["t0"])
+    lost = {loss["node"] for loss in losses} - {clone["node"] for clone in judge.losses.of("clone")}
+    return lost & settled(judge, call, split["t"], *CHANGES)
+
+
 def needs_touch(order: Json) -> bool:
     return releases(order) and not order.get("allow_stale")
 
@@ -323,9 +337,11 @@ def blind(judge: Judge) -> None:
             plants = settled(judge, order, split["t"], "retire")
             heard = plants & beside(order, split)
             judge.demand("P9 in touch", 2 * len(heard) >= len(plants), f"{place(order)} could hear only {heard}")
-            heard = counted(judge, order["t1"]) & beside(order, split)
-            plants = settled(judge, order, split["t"], "join", "retire", "replace", "revoke") | heard
+            heard, plants = may_count(judge, order, split)
             judge.demand("P9 over half", 2 * len(heard) > len(plants), f"{place(order)} heard {heard} of {plants}")
+            if lost := heard & lost_in(judge, split, order):
+                told = f"{place(order)} heard {heard} of {plants}, and {lost} had lost a disk in that split"
+                judge.demand("P9 no help in doubt", 2 * (len(heard) - 1) > len(plants), told)
     for order in judge.record.of("order"):
         if order.get("problem") == "out-of-touch":
             waited = order["t1"] - order["t0"]

@@ -1,5 +1,6 @@
 """docs/membership.md and docs/sites.md: who counts, what `sites` says, and what a site's loss may cost."""
 
+from check_fresh import CHANGES, counted, settled
 from checking import Judge, place
 
 SITE_START_S = 15
@@ -18,6 +19,42 @@ def counting(judge: Judge) -> None:
         if order["key"].startswith("majority-"):
             told = f"{place(order)}: {order['code']} {order.get('error')}"
             judge.demand("a majority releases", order["code"] == 200, told)
+
+
+def founding(judge: Judge) -> None:
+    for event in judge.record.of("unfounded"):
+        is_right = event["hold"] == 200 and event["release"] != 200 and not event["counting"]
+        judge.demand("only found founds", is_right, f"before `found`: {event}")
+    for call in judge.record.of("found"):
+        due = {"founded": True, "plants": sorted(counted(judge, call["t0"]))}
+        is_right = call["answer"] == due if call["is_first"] else not (call["answer"] or {}).get("founded")
+        judge.demand("founds once", is_right, f"{place(call)}: {call['answer'] or call.get('error')}")
+
+
+def forces(judge: Judge) -> None:
+    """The runner goes by the plants' statuses. Here its own faults must show that half of the plants had lost their seats."""
+    for force in (it for it in judge.record.of("command") if it["verb"] == "found --force"):
+        last = [barrier for barrier in judge.losses.barriers if barrier["t1"] < force["t"]][-1]
+        harms = [it for it in judge.losses.lost + judge.losses.of("revoke") if last["healed"] < it["t"] < force["t"]]
+        harms += [it for it in judge.losses.of("clone") if it["t"] < force["t"]]
+        lost = {it["node"].removesuffix("-clone") for it in harms} | set(last.get("in_doubt", []))
+        retired = {it["node"] for it in judge.losses.of("retire") if it["t"] < force["t"] and last["t0"] < it["until"]}
+        # A plant that was joining or leaving meanwhile may count, and may have no seat.
+        left, plants = counted(judge, last["healed"]) - lost - retired, counted(judge, force["t"])
+        told = f"releases waited for force at t={force['t']:.2f}, though {left} of {plants} had their seats"
+        judge.demand("force is for a disaster", 2 * len(left) <= len(plants), told)
+
+
+def majorities(judge: Judge) -> None:
+    """No plant leaves a list unless it was retired or revoked, and no plant in doubt helps with that."""
+    forced = [it["t"] for it in judge.record.of("command") if it["verb"] == "found --force"]
+    for status in (it for it in judge.record.of("status") if it.get("counts") and not it["counting_problem"]):
+        since = max((it["t1"] for it in judge.losses.barriers if it["t1"] < status["t0"]), default=0)
+        if not any(since < time < judge.losses.spread_by(status["t1"]) and time < status["t1"] + 5 for time in forced):
+            lacking = settled(judge, status, since, *CHANGES) - set(status["counted_plants"])
+            judge.demand("a majority changes", not lacking, f"{place(status)} does not count {lacking}")
+    for event in judge.record.of("retire-in-doubt"):
+        judge.demand("a majority changes", event["exit"] and set(event["named"]) <= set(event["counted"]), str(event))
 
 
 def sites(judge: Judge) -> None:

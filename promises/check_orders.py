@@ -9,6 +9,7 @@ from lane import Lane, heads
 from laws import State, instant, renewals
 from parts import GAUGED, RECALLS
 from record import Json
+from sharing import for_each_part
 
 BUSY_RECEIPTS = 150  # Of a long lane's receipts only a sample is judged, and each accepted release.
 UNKNOWN = "unknown"
@@ -108,17 +109,21 @@ def judge_receipt(judge: Judge, lane: Lane, n: int) -> None:
             judge.demand(check, due in (given, UNKNOWN), f"{lane.part}: {receipt['key']} got {given}, not {due}")
 
 
+def judge_receipts(judge: Judge, lane: Lane) -> None:
+    # A verdict that rests on a lost basis is not judged, and only a piece may have one.
+    for receipt in lane.among(lane.kinds["receipt"] & ~lane.pieces):
+        for named in receipt["named"]:
+            is_there = judge.lanes[named["part"]].under(heads(named["basis"])) is not None
+            judge.demand("P3 causes", is_there, f"{lane.part}: {receipt['key']} rests on a lost basis: {named}")
+    every = 1 + len(lane.steps) // BUSY_RECEIPTS if lane.part.startswith("BUSY") else 1
+    for count, (n, steps) in enumerate(lane.steps.items()):
+        if count % every == 0 or any(step["kind"] == "release" and step["out"] is not None for step in steps):
+            judge_receipt(judge, lane, n)
+
+
 def receipts(judge: Judge) -> None:
-    for lane in list(judge.lanes.values()):
-        # A verdict that rests on a lost basis is not judged, and only a piece may have one.
-        for receipt in lane.among(lane.kinds["receipt"] & ~lane.pieces):
-            for named in receipt["named"]:
-                is_there = judge.lanes[named["part"]].under(heads(named["basis"])) is not None
-                judge.demand("P3 causes", is_there, f"{lane.part}: {receipt['key']} rests on a lost basis: {named}")
-        every = 1 + len(lane.steps) // BUSY_RECEIPTS if lane.part.startswith("BUSY") else 1
-        for count, (n, steps) in enumerate(lane.steps.items()):
-            if count % every == 0 or any(step["kind"] == "release" and step["out"] is not None for step in steps):
-                judge_receipt(judge, lane, n)
+    ordered = [part for part, lane in judge.lanes.items() if lane.kinds["receipt"]]
+    for_each_part(judge, ordered, lambda part: judge_receipts(judge, judge.lanes[part]))
 
 
 def queued_since(judge: Judge, order: Json, receipt: Json, abandoned: list[Json]) -> float:

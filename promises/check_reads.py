@@ -1,11 +1,13 @@
 """P2, P4, P6 and the laws: each answer during the run, against the final history."""
 
 import hashlib
+from collections import defaultdict
 
 from checking import Judge, place
 from laws import WORST_FIRST, reach
-from parts import CHANGING_LISTS, LAWS, SHOP
+from parts import CHANGING_LISTS, LAWS, SHOP, UNFINALISED_LAWS
 from record import Json
+from sharing import for_each_part
 
 
 def positions(judge: Judge) -> None:
@@ -22,29 +24,64 @@ def positions(judge: Judge) -> None:
             judge.demand("P6 position", lane.lines[lane.index[early["id"]]] == early, f"{early['id']} has changed")
 
 
+def judge_by_the_laws(judge: Judge, reads: list[Json]) -> None:
+    for read in reads:
+        if state := judge.state(read["part"], read["basis"]):
+            wrong = {field: (read["shows"][field], due) for field, due in state.summary().items()}
+            wrong = {field: pair for field, pair in wrong.items() if pair[0] != pair[1]}
+            judge.demand("P4 basis", not wrong, f"{place(read)} has (shown, due) {wrong}")
+
+
 def readings(judge: Judge) -> None:
-    seen: dict[tuple[str, str, int], str] = {}
+    seen, firsts = dict[tuple[str, str, int], str](), defaultdict[str, list[Json]](list)
     for read in judge.record.answered("read"):
         where, key = place(read), (read["part"], read["basis"], read["laws"])
         judge.demand("P4 basis", read["asked"] in (None, read["basis"]), f"{where} names another basis")
-        judge.demand("P4 basis", read["laws"] == read["asked_laws"], f"{where} goes by laws {read['laws']}")
+        if read.get("chose_laws"):
+            judge.demand("P4 basis", read["laws"] == read["asked_laws"], f"{where} goes by laws {read['laws']}")
         if key in seen:
             judge.demand("P2 same basis", seen[key] == read["sha"], where)
             continue
         seen[key] = read["sha"]
-        if read["shows"] and (state := judge.state(read["part"], read["basis"])):
-            wrong = {field: (read["shows"][field], due) for field, due in state.summary().items()}
-            wrong = {field: pair for field, pair in wrong.items() if pair[0] != pair[1]}
-            judge.demand("P4 basis", not wrong, f"{where} has (shown, due) {wrong}")
+        firsts[read["part"]] += [read] if read["shows"] else []
+    for_each_part(judge, firsts, lambda part: judge_by_the_laws(judge, firsts[part]))
     for export in judge.record.of("export"):
-        right = (
-            export["exit"] == 0 and seen.get((export["part"], export["basis"], LAWS), export["sha"]) == export["sha"]
-        )
+        key = export["part"], export["basis"], export.get("laws", LAWS)
+        right = export["exit"] == 0 and seen.get(key, export["sha"]) == export["sha"]
         judge.demand("P2 replay", right, f"{place(export)}: {export['said']}")
     for read in judge.record.of("read"):
         if read["wait_ms"] and read["code"] in (200, 409):
             waited = read["code"] == 200 or read["t1"] - read["t0"] > read["wait_ms"] / 1000 - 0.01
             judge.demand("read your write", waited, f"{place(read)} did not wait")
+
+
+def may_lack_the_decree(
+    judge: Judge, node: str, life: int, time: float, finalised: dict[tuple[str, int], float]
+) -> bool:
+    """The tablet's store goes back to a wipe, and nothing since has shown that it has the decree again."""
+    if finalised.get((node, life), time) < time:
+        return False
+    if loss := judge.losses.began_with(node, life):
+        kept = "kept_life" in loss
+        return not kept or may_lack_the_decree(judge, node, loss["kept_life"], loss["kept_before"], finalised)
+    origin = node.removesuffix("-clone")
+    cloned = (it["t"] for it in judge.losses.of("clone") if it["node"] == origin != node)
+    return any(may_lack_the_decree(judge, origin, judge.losses.life_at(origin, t), t, finalised) for t in cloned)
+
+
+def finalised_laws(judge: Judge) -> None:
+    """docs/laws.md: the fleet is finalised, so only a wiped tablet that has yet to get the decree goes by the earlier laws."""
+    calls = [it for it in judge.record.answered("read") if not it.get("chose_laws")]
+    calls += [it for it in judge.record.of("export") if it.get("laws")]
+    proofs = [it for it in calls if it["laws"] == LAWS]
+    proofs += [it for it in judge.record.answered("sync") if it["peer"].startswith("plant")]
+    finalised = {(it["node"], it["life"]): it["t1"] for it in sorted(proofs, key=lambda it: -it["t1"])}
+    for call in calls:
+        is_early = call["laws"] == UNFINALISED_LAWS and call["node"].startswith("tablet")
+        if is_early and may_lack_the_decree(judge, call["node"], call["life"], call["t0"], finalised):
+            judge.notes["readings by laws 5 at a wiped tablet that had not synced"] += 1
+        else:
+            judge.demand("laws 6", call["laws"] == LAWS, f"{place(call)} goes by laws {call['laws']}")
 
 
 def denials(judge: Judge) -> None:

@@ -193,8 +193,7 @@ def saved_only_where_lacking(judge: Judge, again: Json) -> None:
     for patch, id_ in zip(again["patches"], again["ids"], strict=True):
         lane = judge.lanes[patch["part"]]
         if (own := lane.index.get(id_)) is not None:
-            copies = (n for n, line in enumerate(lane.lines) if line.get("source") == patch["source"] and n != own)
-            held = any(lane.pasts[own] >> n & 1 for n in copies)
+            held = any(lane.pasts[own] >> n & 1 for n in lane.sourced[patch["source"]] if n != own)
             judge.demand("saved only where lacking", not held, f"{patch['source']} was saved again beside its copy")
 
 

@@ -8,7 +8,7 @@ CODES = {
     400: "bad-input wrong-role",
     401: "unauthorized",
     404: "no-such-part no-such-photo",
-    409: "basis-not-held key-reused may-be-recorded stale-cursor",
+    409: "basis-not-held key-reused may-be-recorded stale-cursor needs-force",
     422: "refused",
     502: "unreachable",
     503: "catching-up busy deferred out-of-touch too-few-copies releases-stopped archive-stalled "
@@ -31,6 +31,9 @@ def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]]) -> bo
             return befell("flip") or any(f["node"] == error["node"] for f in judge.losses.of("wide"))
         case "archive-stalled":
             return judge.losses.archives_failed(error) or judge.losses.doubts_an_archive(error)
+        case "needs-force":
+            harms = judge.losses.lost + judge.losses.of("clone")
+            return any(it["node"].startswith("plant") and it["t"] < error["t1"] for it in harms)
         case "releases-stopped":
             return False
         case "catching-up":
@@ -54,6 +57,26 @@ def has_damage(judge: Judge, event: Json) -> bool:
     return sum(since < fault["t"] < event["t"] for fault in wide) > len(cuts)
 
 
+def is_wiped(judge: Judge, backup: Json) -> bool:
+    loss = judge.losses.began_with(backup["node"], judge.losses.life_at(backup["node"], backup["began"]))
+    return bool(loss and loss["fault"] == "wipe")
+
+
+def is_catching_up(judge: Judge, backup: Json) -> bool:
+    """docs/guides/operator.md: `backup` fails while a node is catching up with a new disk.
+
+    A plant has caught up once it has given a reading, and a tablet once it has synced with a plant.
+    """
+    node, began = backup["node"], backup["began"]
+    syncs = [sync for sync in judge.record.answered("sync") if sync["peer"].startswith("plant")]
+    proofs = [it for it in judge.record.answered("read") if it["latest"]] if node.startswith("plant") else syncs
+    life = node, judge.losses.life_at(node, began)
+    has_caught_up = any((it["node"], it["life"]) == life and it["t1"] < began for it in proofs)
+    is_restored = node.startswith("plant") and judge.losses.began_with(*life)
+    says_so = "in place of a lost one" in backup["said"] or "this plant is catching up" in backup["said"]
+    return bool(is_wiped(judge, backup) or is_restored) and says_so and not has_caught_up
+
+
 def errors(judge: Judge) -> None:
     provoked = {(call["node"], call["t0"]) for kind in ("misuse", "reuse", "file") for call in judge.record.of(kind)}
     provoked |= {(it["node"], it["t0"]) for it in judge.record.of("order") if it.keys() & {"min_copies", "min_sites"}}
@@ -70,8 +93,11 @@ def errors(judge: Judge) -> None:
     for command in judge.record.of("command"):
         if command["verb"] == "backup" and "the log is damaged at" in command["said"] and has_damage(judge, command):
             judge.notes["backups that wide damage in the log stopped"] += 1
+        elif command["verb"] == "backup" and command["exit"] and is_catching_up(judge, command):
+            judge.notes["backups that a node refused until it had caught up with a new disk"] += 1
         else:
-            judge.demand("commands", command["exit"] == 0, str(command))
+            is_empty = command.get("is_bare") and is_wiped(judge, command)  # Such a backup would replace a good one.
+            judge.demand("commands", command["exit"] == 0 and not is_empty, str(command))
 
 
 def asked_again(judge: Judge) -> None:

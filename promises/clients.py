@@ -12,6 +12,8 @@ from nodes import Fleet, Node, now, sha
 from parts import BUSY, CHANGING_LISTS, FOLLOWED, LAWS, SHARED, SHOP, revise
 from record import Json
 
+ONCE_KEYS = ("majority-", "patient-")
+
 
 def orders(fleet: Fleet, home: Node, rng: random.Random, name: str, rate: float) -> None:
     holds: list[Json] = []
@@ -50,13 +52,33 @@ def orders(fleet: Fleet, home: Node, rng: random.Random, name: str, rate: float)
             rng.choice(fleet.plants).read(part, basis=basis, wait_ms=400)
 
 
+def repeated_releases(fleet: Fleet, rng: random.Random) -> None:
+    """Repeats an accepted release at any plant, between two readings of its part."""
+    while not fleet.stopping.wait(0.1):
+        orders = (it for it in fleet.events[-5_000:] if it["is"] == "order" and it["answer"] and len(it["steps"]) == 1)
+        accepted = [
+            it for it in orders if it["answer"]["verdict"] == "accepted" and it["steps"][0]["kind"] == "release"
+        ]
+        # The keys that are left out have checks of their own, on each call.
+        firsts = [it for it in accepted if it["steps"][0]["part"] in FOLLOWED and not it["key"].startswith(ONCE_KEYS)]
+        if firsts:
+            plant, first = rng.choice(fleet.plants), rng.choice(firsts)
+            before = plant.read(part := first["steps"][0]["part"])
+            again = order(plant, first["key"], first["steps"], retry=True, seconds=7)
+            is_accepted = again["answer"] and again["answer"]["verdict"] == "accepted" and before["code"] == 200
+            after = plant.read(part)
+            if is_accepted and all(after.get(field) == before[field] for field in ("basis", "life")):
+                told = {"is": "repeated-release", "part": part, "status": before["shows"]["status"]}
+                fleet.events.append(again | told)
+
+
 def reads(fleet: Fleet, rng: random.Random) -> None:
     earlier: list[Json] = []
     while not fleet.stopping.wait(0.025):
         node = rng.choice(fleet.plants if rng.random() < 0.75 else fleet.tablets)
         if earlier and rng.random() < 0.35:
             old = rng.choice(earlier)
-            node.read(old["part"], basis=old["basis"], laws=rng.choice([1, 2, 3, 4, LAWS, LAWS, LAWS, LAWS]))
+            node.read(old["part"], basis=old["basis"], laws=rng.choice([1, 2, 3, 4, 5, LAWS, LAWS, LAWS]))
         elif (event := node.read(rng.choice(BUSY if rng.random() < 0.15 else FOLLOWED)))["code"] == 200:
             earlier.append(event)
 

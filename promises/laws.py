@@ -1,24 +1,27 @@
 """Laws 5 and 6, written from docs/laws.md alone: what a set of one lane's entries must read as.
 
 Every receipt here is made under laws 5. Copies of a repeated call are known by their `source`, and call marks give only
-generations. The load has no dated value and no further value, so nothing here is about ages or results.
+generations. No dated value of the load follows a rework, a gauge's void or the end of a release, and none is a further
+value, so nothing here is about ages or results.
 """
 
 import hashlib
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from datetime import datetime
 from decimal import Decimal
-from functools import cache, reduce
+from functools import cache, cached_property, reduce
 from typing import NamedTuple
 
-from lane import Lane
+from lane import Lane, is_stand_in
 from parts import DEMANDS, PLANS, RECALLS
 from record import Json
 
 WORST_FIRST = ["escape", "scrapped", "contested", "held", "nonconforming", "in-work", "released"]
 UNDATED, STAMPED, BEHIND = "ff" * 32, "fc" * 32, "fb" * 32
 Fault = tuple[str | None, str, str]  # The release that it makes an escape, if any; its kind; and what it is about.
+Place = tuple[str, str | None]  # A characteristic and a sample.
 
 
 class Plan(dict[str, Json]):
@@ -141,6 +144,15 @@ def holding(ends: list[tuple[float, bool]]) -> float:
     return min((time for time, must in ends if must), default=max(time for time, _ in ends))
 
 
+@cache
+def stated_in(seen: frozenset[str], byte: str) -> int:
+    return max((int(id_[50:], 16) for id_ in seen if id_.startswith(byte * 25)), default=0)
+
+
+def place_of(m: Json) -> Place:
+    return m["characteristic"], m.get("sample")
+
+
 def has_limits(line: Json) -> bool:
     return "lower" in line or "upper" in line
 
@@ -148,9 +160,12 @@ def has_limits(line: Json) -> bool:
 def breaks(line: Json, value: str | None, unit: str | None) -> bool:
     if unit and line.get("unit", unit) != unit:
         return True
-    return value is not None and not Decimal(line.get("lower", value)) <= Decimal(value) <= Decimal(
-        line.get("upper", value)
-    )
+    return value is not None and not is_within(line.get("lower", value), value, line.get("upper", value))
+
+
+@cache
+def is_within(lower: str, value: str, upper: str) -> bool:
+    return Decimal(lower) <= Decimal(value) <= Decimal(upper)
 
 
 class State:
@@ -200,10 +215,16 @@ class State:
 
     def fails(self, m: Json, by: Json) -> bool:
         """Whether the value and verdict of `by` fail for measurement `m`."""
-        seen, name = self.saw_ends(by), m["characteristic"]
-        binding = [plans for id_, plans in self.shipped.items() if id_ not in self.ended or id_ not in seen]
-        lines = [m, *self.lines(m, by), *(plan[name] for plans in binding for plan in plans if name in plan)]
+        name = m["characteristic"]
+        lines = [m, *self.lines(m, by), *(plan[name] for plan in self.binding(by) if name in plan)]
         return by.get("verdict") == "fail" or any(breaks(line, by.get("value"), m.get("unit")) for line in lines)
+
+    def binding(self, patch: Json) -> Iterable[Plan]:
+        """The plans of each standing release that the patch did not see end."""
+        seen = self.saw_ends(patch)
+        return (
+            plan for id_, plans in self.shipped.items() if id_ not in self.ended or id_ not in seen for plan in plans
+        )
 
     def saw_ends(self, line: Json) -> frozenset[str]:
         """A fix saw a release exactly if its target did, or the copy that stands for that."""
@@ -257,7 +278,7 @@ class State:
         self.shipped = {release["id"]: self.named(revisions[release["id"]]) for release in self.releases}
 
     def stated(self, line: Json, byte: str) -> int:
-        return max((int(id_[50:], 16) for id_ in self.lane.seen[line["id"]] if id_.startswith(byte * 25)), default=0)
+        return stated_in(self.lane.seen[line["id"]], byte)
 
     def round(self, line: Json) -> int:
         return self.stated(line, "f9")
@@ -278,7 +299,9 @@ class State:
 
     def standing_copy(self, m: Json) -> Json:
         """Copies here have one writer, so one with a later birth is passed over."""
-        return min(self.timely(m), key=lambda copy: (self.generation(copy)[0], self.round(copy)))
+        if len(timely := self.timely(m)) == 1:
+            return timely[0]
+        return min(timely, key=lambda copy: (self.generation(copy)[0], self.round(copy)))
 
     def in_turn(self, fixes: list[Json]) -> Iterable[Json]:
         """One copy of each of a measurement's fixes."""
@@ -365,25 +388,31 @@ class State:
                 if m["characteristic"] not in plan and (m.get("verdict") or has_limits(m)):
                     samples = {c.get("sample") for c in matching if c["characteristic"] == m["characteristic"]}
                     lacking |= set() if m.get("sample") in samples else {m["characteristic"]}
-            for m in self.voided + self.withdrawn:
-                if plan.get(m["characteristic"], {}).get("required", True) and self.is_the_only_pass(m, plan):
-                    lacking.add(m["characteristic"])
+            for place in self.dismissed_places:
+                if plan.get(place[0], {}).get("required", True) and self.has_lost_its_only_pass(place, plan):
+                    lacking.add(place[0])
         return lacking
 
-    def is_the_only_pass(self, m: Json, plan: Plan) -> bool:
-        """All that counts of its sample for this plan has failed, and was said to be no defect."""
+    @cached_property
+    def dismissed(self) -> set[str]:
+        """The counting measurements that have failed, and were said to be no defect."""
+        disposed = defaultdict(list)
+        for copy in self.of["dispose"]:
+            disposed[copy["out"]["finding"]].append(copy)
+        ids = {id_ for id_, copies in disposed.items() if any(it["verdict"] == "no-defect" for it in stands(copies))}
+        ids |= {fix["target"] for fix in self.patches["correct"] if fix["id"] in ids}
+        return {c["id"] for c in self.counting if c["id"] in ids and self.fails(c, c)}
 
-        def is_dismissed(c: Json) -> bool:
-            ids = [c["id"], *(fix["id"] for fix in self.patches["correct"] if fix["target"] == c["id"])]
-            disposed = (stands([copy for copy in self.of["dispose"] if copy["out"]["finding"] == id_]) for id_ in ids)
-            return any(copy["verdict"] == "no-defect" for copies in disposed for copy in copies)
+    @cached_property
+    def dismissed_places(self) -> set[Place]:
+        return {place_of(c) for c in self.counting if c["id"] in self.dismissed}
 
-        place = m["characteristic"], m.get("sample")
-        left = [c for c in self.counting if (c["characteristic"], c.get("sample")) == place]
-        others = [c for c in left if not (self.fails(c, c) and is_dismissed(c))]
-        needs_value = has_limits(plan.get(m["characteristic"], {}))
+    def has_lost_its_only_pass(self, place: Place, plan: Plan) -> bool:
+        """Nothing but the dismissed counts there for this plan, and a passing value is voided or withdrawn."""
+        others = (c for c in self.counting if place_of(c) == place and c["id"] not in self.dismissed)
+        needs_value = has_limits(plan.get(place[0], {}))
         is_met = any((c.get("value") or not needs_value) and not plan.mismatches(c) for c in others)
-        return len(others) < len(left) and not self.fails(m, m) and not is_met
+        return not is_met and any(place_of(m) == place and not self.fails(m, m) for m in self.voided + self.withdrawn)
 
     def mismatched(self) -> list[list[str]]:
         found = set()
@@ -409,6 +438,18 @@ class State:
             for m in self.counting
         )
 
+    def is_a_finding(self, flag: Json) -> bool:
+        """Every flag is, but for a stand-in that is withdrawn or that states a value which no plan fails."""
+        if not is_stand_in(flag):
+            return True
+        copies = {copy["id"] for copy in self.copies[flag["source"]]}
+        if any(fix["target"] in copies and not fix.keys() & {"value", "verdict"} for fix in self.patches["correct"]):
+            return False
+        name, value = flag.get("characteristic"), flag["text"].split(" ")[0]
+        if flag["code"] != "refused-value" or not name or not re.fullmatch(r"-?(0|[1-9]\d*)(\.\d+)?", value):
+            return True
+        return any(breaks(plan[name], value, None) for plan in [*self.in_force, *self.binding(flag)] if name in plan)
+
     def read_findings(self) -> None:
         disposed, torn = defaultdict(list), split(self.of["dispose"], "finding")
         for copy in self.of["dispose"]:
@@ -421,7 +462,7 @@ class State:
             id_, about = line["id"], self.own.get(line.get("target"), line)
             judged = about["kind"] == "measure" and ("value" in line or "verdict" in line)
             fails = self.fails(about, line) if judged else line.get("verdict") == "fail"
-            if not (fails or line["kind"] == "flag" or id_ in disposed):
+            if not (fails or line["kind"] == "flag" and self.is_a_finding(line) or id_ in disposed):
                 continue
             timely = [copy["id"] for copy in self.timely(line)]
             is_left = id_ not in timely or not self.findings.isdisjoint(timely)

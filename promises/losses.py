@@ -42,6 +42,13 @@ class Losses:
     def of(self, kind: str) -> list[Json]:
         return [fault for fault in self.faults if fault["fault"] == kind]
 
+    def began_with(self, node: str, life: int) -> Json | None:
+        """The loss that ended the node's life before this one."""
+        return next((loss for loss in self.lost if (loss["node"], loss["lost_life"]) == (node, life - 1)), None)
+
+    def life_at(self, node: str, time: float) -> int:
+        return sum(loss["node"] == node and loss["t"] < time for loss in self.lost)
+
     def archives_failed(self, call: Json) -> bool:
         """Both archives were gone, slow or lied during the call, or just before. Or one was, and the other had rotted."""
         failed = {place for fault in self.archive_faults(call) for place in fault["places"]}

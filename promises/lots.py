@@ -6,6 +6,7 @@ import random
 from functools import partial
 
 import clients
+import watchers
 from calls import order
 from laws import label
 from nodes import Fleet, Node, now, within
@@ -66,7 +67,9 @@ def recall(fleet: Fleet, rng: random.Random, lot: Json) -> None:
     dry_run(plant, key, step, before)
     if rng.random() < 0.15:
         return
-    if (event := order(plant, key, [step]))["code"] != 200:
+    event = order(plant, key, [step])
+    watchers.exported(plant, parts[3])
+    if event["code"] != 200:
         plant = insist(fleet, rng, key, step, tried=1)[0]
     elif rng.random() < 0.4 and within(3, partial(is_applied, plant, having)):
         pairs = [(read, plant.read(read["part"])) for read in before]

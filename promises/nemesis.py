@@ -51,6 +51,16 @@ class Nemesis:
         shutil.copytree(node.data, path)
         self.signal(node, signal.SIGCONT)
 
+    def back_up(self, node: Node, path: Path) -> bool:
+        began = now()
+        within(3, lambda: node.call("GET", "status")[0]["code"] == 200)
+        for record in node.data.glob("store/damaged-*") if "wide_damage" in self.fleet.theme.troubles else []:
+            record.unlink()  # The operator accepts the loss.
+        done, after = cli("backup", "--data", node.data, "--output", path), node.status()
+        is_bare = not any(after.get(it) for it in (["ready"] if node.role == "plant" else ["entries", "deferred"]))
+        self.command("backup", node, done.returncode, done.stderr, began=began, is_bare=is_bare and "role" in after)
+        return not done.returncode
+
     def copy(self, node: Node) -> None:
         """Keeps either a `twinlaw backup`, or an image."""
         self.count += 1
@@ -58,14 +68,8 @@ class Nemesis:
         how = self.rng.choice(["backup", "backup", "image"])
         if how == "image":
             self.image(node, path)
-        else:
-            within(3, lambda: node.call("GET", "status")[0]["code"] == 200)
-            for record in node.data.glob("store/damaged-*") if "wide_damage" in self.fleet.theme.troubles else []:
-                record.unlink()  # The operator accepts the loss.
-            done = cli("backup", "--data", node.data, "--output", path)
-            self.command("backup", node, done.returncode, done.stderr, began=began)
-            if done.returncode:
-                return
+        elif not self.back_up(node, path):
+            return
         if older := self.copies.get(node.name):
             shutil.rmtree(older["path"])
         self.copies[node.name] = {"how": how, "path": str(path), "kept_life": node.life, "kept_before": began}
@@ -288,6 +292,7 @@ class Nemesis:
         held = held and within(healed + RECOVERY_S - now(), spread)
         event = {"is": "barrier", "healed": healed, "t0": began, "t1": now(), "held": held, "whole": not self.away}
         behind = sorted({plant.name for plant, _ in asks})
+        event["in_doubt"] = [plant.name for plant in plants if plant.life and plant.status().get("counting_problem")]
         self.fleet.events.append(event | {"behind": behind, "statuses": None if held else [p.status() for p in plants]})
         return held
 

@@ -19,7 +19,7 @@ import power
 from launcher import NodeProcess
 from laws import summary
 from net import Net
-from parts import CHANGING_LISTS, FOLLOWED, LAWS, LINKED_TABLETS
+from parts import CHANGING_LISTS, FOLLOWED, LAWS, LINKED_TABLETS, UNFINALISED_LAWS
 from record import Json
 from schema import Schemas
 from themes import Theme
@@ -189,8 +189,8 @@ class Node:
         reading = json.loads(answer) if stamp["code"] == 200 else None
         if reading:
             event |= {"basis": reading["basis"], "laws": reading["laws"], "sha": sha(answer)}
-            event["asked_laws"] = at.get("laws", LAWS)
-            event["shows"] = summary(reading) if reading["laws"] == LAWS else None
+            event |= {"asked_laws": at.get("laws", LAWS), "chose_laws": "laws" in at}
+            event["shows"] = summary(reading) if reading["laws"] >= UNFINALISED_LAWS else None
         self.events.append(event)
         return event, reading
 

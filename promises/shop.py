@@ -6,6 +6,7 @@ import random
 from datetime import UTC, datetime
 from functools import partial
 
+import watchers
 from calls import order
 from nodes import Fleet, Node, now, within
 from parts import RECALLS, SHOP, revise
@@ -119,7 +120,12 @@ def recalls(fleet: Fleet, rng: random.Random) -> None:
         since = datetime.fromtimestamp(now() - 3, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
         end, step = step | {"kind": "end-recall"}, step | ({"since": since} if fleet.gauge % 2 else {})
         before = [plant.read(part) for part in SHOP] if plant.read(SHOP[0])["code"] == 200 else []
-        if (event := order(plant, f"recall-{gauge}", [step]))["code"] != 200:
+        event = order(plant, f"recall-{gauge}", [step])
+        for read in [it for it in before if it["code"] == event["code"] == 200 and it["shows"]["status"] == "released"][
+            :3
+        ]:
+            watchers.exported(plant, read["part"])  # The plant may not have voided its values yet.
+        if event["code"] != 200:
             insist(fleet, rng, f"recall-{gauge}", step, tried=1)
         elif within(3, partial(is_applied, plant, gauge)):
             pairs = [(read, plant.read(read["part"])) for read in before]

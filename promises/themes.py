@@ -34,9 +34,11 @@ WITH_ERAS, WITH_BUDGETS = partial(Theme, archives=True, seconds=60), partial(The
 THEMES = {
     "mixed": Theme(aimed={"kill_during_import": 0.3}, once=("dead_neighbour",)),
     "lost-cause": Theme(aimed={"lost_cause": 0.7, "carried_away": 0.4}),
-    "restores": Theme(plant_losses=(2, 2, 3), aimed={"restores_across_a_split": 0.6}),
+    "restores": Theme(plant_losses=(2, 2, 3), aimed={"restores_across_a_split": 0.6}, once=("retire_in_doubt",)),
     "members": Theme(aimed=MEMBERS, once=("revoke_tablet", "revoke_tablet")),
-    "counting": Theme(aimed={"join": 0.15, "retire": 0.3}, once=("go_on_alone", "join_beside_a_dead_plant")),
+    "counting": Theme(
+        aimed={"join": 0.15, "retire": 0.3}, once=("go_on_alone", "join_beside_a_dead_plant", "retire_in_doubt")
+    ),
     "site-loss": Theme(plants=(5, 6, 7), sites=3, aimed={"join": 0.15}, once=("destroy_site",) * 3),
     "site-power": Theme(
         plants=(8, 9),

@@ -113,10 +113,11 @@ def exported(node: Node, part: str) -> None:
         (file := node.fleet.root / f"export-{threading.get_ident()}").write_bytes(export)
         done = cli("replay", file)
         event = stamp | {"is": "export", "part": part, "exit": done.returncode, "sha": sha(done.stdout)}
-        event |= {"basis": json.loads(done.stdout or "{}").get("basis"), "said": done.stderr[-400:].decode()}
+        reading = json.loads(done.stdout or "{}")
+        event |= {"basis": reading.get("basis"), "laws": reading.get("laws"), "said": done.stderr[-400:].decode()}
         node.events.append(event)
         if event["basis"]:
-            node.read(part, basis=event["basis"])
+            node.read(part, basis=event["basis"], laws=event["laws"])
 
 
 def listed(plant: Node) -> None:
@@ -186,5 +187,6 @@ def auditor(fleet: Fleet, rng: random.Random) -> None:
         stamp, status = plant.call("GET", "status", seconds=1)
         if stamp["code"] == 200:
             told = {key: json.loads(status)[key] for key in ("ready", "waiting_for", "refusals", "keepers")}
+            told |= {key: json.loads(status).get(key) for key in ("counts", "counted_plants", "counting_problem")}
             told["was_healthy"] = health == 200 and boot == plant.boot
             fleet.events.append(stamp | told | {"is": "status"})
