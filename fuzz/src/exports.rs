@@ -94,8 +94,9 @@ pub fn open(input: &[u8]) -> Option<()> {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let seeds = |node: &twinlaw_runtime::Replica| {
-        let file =
-            node.export(&ExportRequest { part: "P".into(), at: At::Latest, photos: true, as_held: false, now_ms: NOW_MS }).unwrap();
+        let file = node
+            .export(&ExportRequest { part: "P".into(), at: At::Latest, photos: true, as_held: false, now_ms: NOW_MS })
+            .unwrap();
         let Claim { at_ms, part, basis, lanes, .. } = Dossier::open(file.clone().into(), None).unwrap().claim().clone();
         let mut rest = Bytes::copy_from_slice(&file["twinlaw export 1\n".len()..]);
         let [_, sightings] = [(); 2].map(|()| take_pack(&mut rest).unwrap());

@@ -93,10 +93,12 @@ fn three_hosts_pass_though_one_is_killed_and_started_again() {
     let start = |words: &str| Running::start(folder.path(), words);
     fs::write(folder.path().join("hosts"), "127.0.0.1 a plants\n127.0.0.2 b plants\n127.0.0.3 a tablets\n").unwrap();
     let is_free = |port: u32| {
-        [("127.0.0.1", port), ("127.0.0.2", port + 1)].map(|(ip, port)| TcpListener::bind((ip, port as u16)).is_ok())
+        [("127.0.0.1", port), ("127.0.0.2", port + 1), ("127.0.0.1", port + 2)]
+            .map(|(ip, port)| TcpListener::bind((ip, port as u16)).is_ok())
     };
-    let port = (10_000 + std::process::id() % 3_000 * 2..16_380).find(|&port| is_free(port) == [true; 2]).unwrap();
-    let shape = "--plants 2 --tablets 4 --trickle-tablets 1 --patches 1000 --order-rate 100 --duration-s 4";
+    let port = (10_000 + std::process::id() % 3_000 * 2..16_380).find(|&port| is_free(port) == [true; 3]).unwrap();
+    // A plant that runs in a copy gets its seat back only from a majority, so the first host has two plants.
+    let shape = "--plants 3 --tablets 4 --trickle-tablets 1 --patches 1000 --order-rate 100 --duration-s 4";
     let plan = format!("fleet plan --hosts hosts --output plan --first-port {port} --patience-s 120 {shape}");
     assert!(start(&plan).finish().0);
 
