@@ -12,6 +12,7 @@ mod priority;
 mod workers;
 
 use crate::core::{Config, Core, NO_ORDERS, Output, Status};
+use crate::roles::NO_WORK_LIST;
 use crate::{
     Adoption, Code, Error, OrderAnswer, Readable, Recorded, Replica, Reply, Result, Roles, Slice, WaitingOrder,
 };
@@ -45,7 +46,6 @@ const READ_TURN_TIME: Duration = Duration::from_millis(25);
 /// What a plant answers to a tablet's calls.
 const NO_PATCHES: &str = "this node is a plant, which takes orders: record patches at a tablet";
 const NO_FILES: &str = "this node is a plant, which takes orders: load files at a tablet";
-const NO_WORK_LIST: &str = "a plant holds every part: only a tablet has a work list";
 
 /// Carries messages between nodes. None of these may block.
 pub trait Network: Send + Sync {
@@ -259,11 +259,7 @@ impl Runtime {
 
     fn replace_work_list(&self, change: impl FnOnce(&WorkList) -> Result<WorkList>) -> Result<Arc<WorkList>> {
         let (_turn, replica) = (self.0.following.lock(), &self.0.replica);
-        let list = change(&replica.work_list())?;
-        // A plant follows everything already.
-        if list != WorkList::All || replica.role() != Role::Plant {
-            replica.tablet_or(NO_WORK_LIST)?.set_work_list(list)?;
-        }
+        replica.follow(change(&replica.work_list())?)?;
         self.call(Core::advance);
         Ok(replica.work_list())
     }

@@ -90,7 +90,7 @@ impl World {
     }
 
     pub fn set_work_list(&mut self, tablet: NodeId, list: WorkList) -> Result<()> {
-        self.directly(tablet, |world| world.replica(tablet).as_tablet().set_work_list(list))
+        self.directly(tablet, |world| world.replica(tablet).follow(list))
     }
 
     pub fn begin_order(&mut self, plant: NodeId, json: &str) -> Pending<OrderAnswer> {
