@@ -239,6 +239,12 @@ impl Fetch {
         Next::Stream { tips, everything, shelve, resends: lagging && !shelve }
     }
 
+    /// This node's own disk took none of a stream. Its rest then says when to try again, and the plant that sent it is not to blame.
+    pub fn end_backoff(&self, node: &mut Node, id: LinkId) {
+        let due_ms = node.now_ms() + node.tuning().grace_ms;
+        node.behind_mut(id).into_iter().for_each(|behind| behind.due_ms = behind.due_ms.min(due_ms));
+    }
+
     /// A stream has ended, and all that it brought has been dealt with.
     pub fn on_streamed(
         &mut self,

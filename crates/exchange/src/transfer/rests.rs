@@ -9,7 +9,8 @@ use twinlaw_history::{Tip, WriterId};
 
 const REST_MS_MAX: u64 = 30_000;
 /// The same for ticks that their writer asks this plant to keep. Its orders may lack a copy until they are saved.
-const KEEPER_REST_MS_MAX: u64 = 4_000;
+/// No rest is longer either once a disk that failed has saved something.
+const SHORT_REST_MS_MAX: u64 = 4_000;
 /// Other programs free less than this all the time.
 const GAINED_BYTES_MIN: u64 = 1 << 20;
 
@@ -91,6 +92,10 @@ impl Rests {
     /// that they were for is here.
     pub fn on_committed(&mut self, writer: WriterId, is_held: impl Fn(Tip) -> bool) {
         self.rests.remove(&Cargo::Chain(writer));
+        // A small write shows that a disk works again, but not that it has room.
+        for rest in self.rests.values_mut().filter(|rest| rest.cause.delay == Delay::DiskFailed) {
+            rest.until_ms = rest.until_ms.min(rest.tried_ms + SHORT_REST_MS_MAX);
+        }
         if self.unstreamed.get(&writer).is_some_and(|tip| is_held(*tip)) {
             self.unstreamed.remove(&writer);
             if self.unstreamed.is_empty() {
@@ -125,7 +130,7 @@ impl Rests {
 
     /// Whether a chain whose writer wants it kept here should be tried now, though it may be resting.
     pub fn is_due_to_keep(&self, writer: WriterId, now_ms: u64) -> bool {
-        self.rests.get(&Cargo::Chain(writer)).is_none_or(|rest| now_ms >= rest.tried_ms + KEEPER_REST_MS_MAX)
+        self.rests.get(&Cargo::Chain(writer)).is_none_or(|rest| now_ms >= rest.tried_ms + SHORT_REST_MS_MAX)
     }
 }
 

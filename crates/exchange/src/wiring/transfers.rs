@@ -130,9 +130,11 @@ impl Exchange {
         let backlog = self.intake.backlog_bytes(Source::Transfer(transfer));
         let Some(ended) = self.downloads.advance(&mut self.node, transfer, backlog) else { return };
         let Ended { link, purpose, problem, trial } = ended;
+        let is_from_a_plant = self.node.link(link).is_some_and(|link| link.mesh);
+        let is_resting = matches!(&trial, Some((_, Some(problem))) if problem.is_of_the_disk());
         if let Some((cargo, problem)) = trial {
             self.rests.on_download_ended(cargo, problem.as_ref(), self.node.now_ms());
-            if self.node.link(link).is_some_and(|link| link.mesh) {
+            if is_from_a_plant {
                 self.rests.on_plant_tried(cargo);
             }
         }
@@ -145,6 +147,9 @@ impl Exchange {
                 self.fetch.wants.release(tips.iter().map(|(writer, _)| *writer), transfer);
                 self.rests.on_streamed(tips.iter().copied().filter(|tip| !self.node.holds(tip.0, tip.1).is_yes()));
                 self.on_streamed(link, tips, everything, problem);
+                if is_resting && is_from_a_plant {
+                    self.fetch.end_backoff(&mut self.node, link);
+                }
             }
             Purpose::Photos => self.fetch_photos(|it| it.photos.on_fetched(&mut it.node, transfer, problem)),
             Purpose::Causes => {

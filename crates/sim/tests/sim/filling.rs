@@ -170,3 +170,19 @@ fn assert_gets_its_reserve(meanwhile: impl FnOnce(&mut World, NodeId)) {
     world.run_for(10_000);
     assert_eq!(world.read(plants[2], "P19").unwrap()["status"], "held");
 }
+
+#[test]
+fn a_plant_whose_disk_failed_for_long_catches_up_soon_after_it_has_saved_a_tick() {
+    for failing_ms in [35_000, 45_000, 55_000] {
+        let mut world = World::new(1);
+        let plants = world.add_sites(&[(Site(0), 3)]);
+        world.run_until_quiet();
+        world.disk(plants[2]).fail_after(0);
+        world.order(plants[0], &hold("A")).unwrap();
+        world.kill(plants[0]);
+        world.run_for(failing_ms);
+        world.heal_disk(plants[2]);
+        world.begin_order(plants[2], &hold("B"));
+        assert!(world.run_until(6_000, |world| world.read(plants[2], "A").is_ok()), "after {failing_ms} ms");
+    }
+}
