@@ -4,7 +4,7 @@ use super::Photos;
 use crate::held::Held;
 use crate::message::{ChainTip, Message, Outcome};
 use crate::safe::Safe;
-use crate::{Commit, LinkId, Node};
+use crate::{Class, Commit, LinkId, Node};
 use std::collections::BTreeSet;
 use twinlaw_history::{PhotoId, Role, Tip, WriterId};
 
@@ -102,7 +102,20 @@ impl Photos {
     }
 
     pub fn on_copy_photos(&mut self, node: &mut Node, link: LinkId, tip: ChainTip) {
-        if node.holds(tip.0, tip.1).is_yes() {
+        let held = node.holds(tip.0, tip.1);
+        if held.is_yes() || held.is_no() {
+            return self.on_looked_up(node, link, tip, held.is_yes());
+        }
+        // A look-up that may not wait gets only one block further each time, and an old seal lies under many.
+        node.read(
+            Class::Bulk,
+            move |host| host.store().snapshot().holds_seal(tip.0, tip.1).is_yes(),
+            move |it: &mut Self, node, is_held| it.on_looked_up(node, link, tip, is_held),
+        );
+    }
+
+    fn on_looked_up(&mut self, node: &mut Node, link: LinkId, tip: ChainTip, is_held: bool) {
+        if is_held {
             self.copy_photos(node, link, tip);
         } else if self.questions.len() < QUESTIONS_MAX {
             self.questions.insert((tip, link), node.now_ms());

@@ -688,3 +688,25 @@ fn a_reader_that_tries_again_shares_the_fetch_that_is_still_under_way() {
     };
     assert_eq!(asked_bytes(4), asked_bytes(1));
 }
+
+#[test]
+fn a_carrier_lets_go_of_a_shift_that_lies_many_eras_deep() {
+    let mut aged = Aged::new(0);
+    let [writer, carrier] = ["writer", "carrier"].map(|name| aged.world.add_tablet(name, &[]));
+    for peer in [carrier, aged.plants[0]] {
+        aged.world.record(writer, &count("carried")).unwrap();
+        aged.world.sync(writer, peer).unwrap();
+    }
+    for _ in 0..6 {
+        aged.age();
+    }
+    aged.plants.iter().for_each(|plant| aged.world.config(*plant).tuning.photo_question_ms = 2_000);
+    aged.restart();
+    let Aged { mut world, plants, .. } = aged;
+    assert_eq!(world.replica(carrier).store().shelf().list().len(), 1);
+    for _ in 0..2 {
+        world.sync(carrier, plants[0]).unwrap();
+        world.run_for(10_000);
+    }
+    assert_eq!(world.replica(carrier).store().shelf().list().len(), 0);
+}
