@@ -9,7 +9,7 @@ use super::recover::held_parents;
 use std::collections::BTreeMap;
 use twinlaw_history::{Hash, Identity, Item, Pack, Run, Seal, Tip, seal_suffix};
 use twinlaw_replica::{Code, Result};
-use twinlaw_store::{Missing, Outcome, Shelved, Source, Spool, Store};
+use twinlaw_store::{Missing, Outcome, SealFacts, Shelved, Source, Spool, Store};
 
 pub(super) const NO_ROOM: &str = "the log was damaged, and some patches that were saved from it may not be sent until this \
     tablet is started with more room on its disk";
@@ -143,7 +143,16 @@ impl Rescue<'_> {
             self.seal_in_log(Vec::new())?;
         }
         let shift = self.store.verify(spool, Source::Own)?;
-        let is_logged = matches!(self.store.admit(&shift)?.0, Outcome::Ready | Outcome::Known);
+        // The log knows the last shift that it has let go of, and no longer has it.
+        let has_gone = |seal: &SealFacts| {
+            let log = self.store.snapshot();
+            log.tips(seal.writer).into_iter().any(|tip| log.let_go_through(seal.writer, tip) >= Some(seal.tip.number))
+        };
+        let is_logged = match self.store.admit(&shift)?.0 {
+            Outcome::Ready => true,
+            Outcome::Known => !shift.seals().iter().any(has_gone),
+            _ => false,
+        };
         if !is_logged {
             self.store.shelf().put(&[&shift])?;
         }

@@ -38,6 +38,8 @@ pub const TABLET_BUDGET_BYTES_MIN: u64 = 4 << 20;
 pub(crate) const LOOKS_IN_A_BUDGET: u64 = 64;
 /// Only a disk with less free room than this has any of it kept for the next log.
 const AMPLE_BYTES: u64 = 1 << 30;
+/// A shift with nothing in it is smaller. It is never replaced by another, which would be replaced in turn.
+const BARE_SHIFT_BYTES_MAX: u64 = 2 << 10;
 /// Before a part's name, it is the key of a memo which says that the part is whole again after it was let go.
 const SERVED_KEY: &[u8] = b"a part that was let go and is back: ";
 
@@ -168,7 +170,7 @@ impl Tablet {
             Pack::parse(pack?, log.fleet())?.skim(|_, part, _| _ = lanes.insert(part.to_owned()))?;
         }
         let choice = Choice::new(log, me, lanes, doubts, LogPosition(end.0.saturating_sub(budget_bytes / 32)))?;
-        if choice.spare_shift_bytes > budget_bytes / 8 {
+        if choice.spare_shift_bytes > BARE_SHIFT_BYTES_MAX.max(budget_bytes / 8) {
             return self.seal_bare_shift().map(|()| Err(Obstacle::LastShift));
         }
         let mut names = names::Growing::new(log)?;

@@ -194,9 +194,7 @@ fn an_idle_tablet_syncs_again_once_what_went_is_gone_for_good() {
     }
 }
 
-/// An open bug. See journal/bugs/start-drops-the-copy-of-a-shift-that-went.md.
 #[test]
-#[should_panic(expected = "neither its log nor its shelf")]
 fn a_start_keeps_an_imported_copy_of_the_last_shift_that_went() {
     let (mut world, plants, tablet) = fleet(23);
     world.record(tablet, COUNT).unwrap();

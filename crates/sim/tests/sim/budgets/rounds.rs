@@ -40,3 +40,38 @@ fn each_new_patch_counts_and_the_latest_value_shows_however_often_the_part_goes(
         assert_eq!(value(&world.read(plants[0], "old").unwrap()), new);
     }
 }
+
+fn assert_comes_to_rest(world: &mut World, tablet: NodeId) {
+    let tips = [0, 1].map(|_| {
+        world.run_for(60_000);
+        world.replica(tablet).store().snapshot().tips(world.identity(tablet).id())
+    });
+    assert!(world.replica(tablet).has_let_go_of("P0").unwrap());
+    assert_eq!(tips[0], tips[1], "it goes on sealing empty shifts");
+}
+
+#[test]
+fn a_tablet_whose_budget_is_under_eight_empty_shifts_comes_to_rest() {
+    let (mut world, plants, tablet) = fleet(41);
+    world.config(tablet).disk_budget_bytes = Some(1_024);
+    world.set_peers(tablet, &plants[..1]);
+    world.restart(tablet);
+    work(&mut world, tablet, plants[0], 0..2);
+    assert_comes_to_rest(&mut world, tablet);
+}
+
+#[test]
+fn a_tablet_does_not_copy_its_log_again_and_again_for_the_sake_of_many_tiny_photos() {
+    let (mut world, plants, tablet) = fleet(42);
+    world.config(tablet).disk_budget_bytes = Some(16 << 10);
+    world.set_peers(tablet, &plants[..1]);
+    world.restart(tablet);
+    world.follow(tablet, &["kept"]).unwrap();
+    let note = |number| {
+        let attachment = json!({"name": "view.jpg", "type": "image/jpeg", "base64": format!("{number:08}")});
+        format!("{}\n", json!({"kind": "note", "part": "kept", "text": "see", "attachment": attachment}))
+    };
+    world.record(tablet, &String::from_iter((0..260).map(note))).unwrap();
+    work(&mut world, tablet, plants[0], 0..3);
+    assert_comes_to_rest(&mut world, tablet);
+}
