@@ -31,7 +31,7 @@ pub(super) type Retirements = Vec<(Retirement, Reply<BTreeSet<String>>)>;
 const UNSAVED: &str = "the list of plants cannot be saved. The retirement holds for now, but a restart may undo it: repeat it once the disk is mended";
 
 const UNFINISHED: &str = "the retirement has begun, but the plants count until over half of those that stay have caught up. \
-    That needs no operator: repeat the command to see whether it is done. With --force (\"force\": true) they stop counting \
+    Repeat the command, which says whether it is done or too few plants are left for that. With --force (\"force\": true) they stop counting \
     without it, and releases may then miss holds";
 
 fn refusal(cause: NotRetired) -> Error {
