@@ -5,6 +5,7 @@ use super::{Checker, demand, position};
 use crate::{NodeId, World};
 use foldhash::HashSet;
 use serde::Deserialize;
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use twinlaw_history::{Basis, EntryId, Role};
@@ -13,7 +14,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 /// The first answer that any node gave for one part and basis.
 pub(super) struct Read {
-    reading: Vec<u8>,
+    /// At a node that is not finalised, and at one that is. They read by different numbers of the laws.
+    readings: [OnceCell<Vec<u8>>; 2],
     trail_hash: u128,
     pub ids: HashSet<EntryId>,
 }
@@ -55,12 +57,16 @@ impl Checker {
         let first = self.readings.entry((part.to_owned(), basis.clone())).or_insert_with(|| {
             let lines = trail::parse(&trail);
             position::check(node, part, &lines);
-            check_extent(node, part, &basis, &reading, &lines);
             let ids = lines.iter().map(|line| line.id).collect();
-            Rc::new(Read { reading: bytes.clone(), trail_hash: xxh3_128(&trail), ids })
+            Rc::new(Read { readings: Default::default(), trail_hash: xxh3_128(&trail), ids })
+        });
+        let is_finalised = world.replica(node).store().snapshot().is_finalised();
+        let earlier = first.readings[usize::from(is_finalised)].get_or_init(|| {
+            check_extent(node, part, &basis, &reading, &trail::parse(&trail));
+            bytes.clone()
         });
         let text = String::from_utf8_lossy;
-        demand!("P2", first.reading == bytes, "{node} reads\n{}\nand not\n{}", text(&bytes), text(&first.reading));
+        demand!("P2", *earlier == bytes, "{node} reads\n{}\nand not\n{}", text(&bytes), text(earlier));
         demand!("P2", first.trail_hash == xxh3_128(&trail), "{node} has another trail of {part} at {basis}");
         self.tally.add("reads", 1);
         Ok(first.clone())

@@ -82,6 +82,8 @@ pub(super) struct Faults {
     clones: usize,
     pub troubles: super::eras::Troubles,
     pub departures: Vec<super::leaving::Departure>,
+    /// All plants had met before any left, lost a disk or was cloned.
+    pub was_whole: bool,
 }
 
 impl Run {

@@ -104,6 +104,7 @@ impl Run {
         while self.progress < self.shape.actions {
             let gap_ms = self.shape.draw_gap_ms(&mut self.rng);
             self.run_for(gap_ms);
+            self.note_a_whole_fleet();
             let (name, action) = self.shape.draw_action(&mut self.rng);
             tracing::info!(ms = self.world.now_ms(), "{name}");
             if action(self).is_some() {

@@ -6,6 +6,7 @@ use super::Run;
 use crate::NodeId;
 use crate::check::demand;
 use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::Role;
 use twinlaw_runtime::Status;
 
 /// Long enough to notice dead links, dial again, and catch up.
@@ -20,18 +21,33 @@ fn is_in_doubt(status: &Status) -> bool {
 }
 
 impl Run {
+    fn is_harmed(&self, plant: NodeId) -> bool {
+        self.has_left(plant) || self.check.losses(plant) > 0 || self.check.has_clone(plant)
+    }
+
+    /// How many of all the plants that the fleet has had are each. A plant and its clones are one.
+    fn harmed_and_unharmed(&self) -> (usize, usize) {
+        let plants = self.world.nodes().filter(|node| self.world.identity(*node).role() == Role::Plant);
+        let states = BTreeMap::from_iter(plants.map(|plant| (self.world.identity(plant).id(), self.is_harmed(plant))));
+        let harmed = states.values().filter(|is_harmed| **is_harmed).count();
+        (harmed, states.len() - harmed)
+    }
+
+    pub(super) fn note_a_whole_fleet(&mut self) {
+        self.faults.was_whole |= self.check.reach.is_formed && self.harmed_and_unharmed().0 == 0;
+    }
+
     pub(super) fn await_seats(&mut self) {
         let Some((trouble, statuses)) = self.lasting_trouble() else { return };
         let seats = BTreeSet::from_iter(statuses.values().flat_map(|status| &status.counted_plants));
-        let is_left = |(plant, status): &(&NodeId, &Status)| {
-            let is_unharmed = self.check.losses(**plant) == 0 && !self.check.has_clone(**plant);
-            status.counts && (is_unharmed || !is_in_doubt(status))
-        };
+        let is_left =
+            |(plant, status): &(&NodeId, &Status)| status.counts && (!self.is_harmed(**plant) || !is_in_doubt(status));
         let left = BTreeSet::from_iter(statuses.iter().filter(is_left).map(|(plant, _)| self.name_of(*plant)));
         demand!("counting", 2 * left.len() <= seats.len(), "{trouble}, though {left:?} are left of {seats:?}");
-        let is_harmed = |plant: &NodeId| self.check.losses(*plant) > 0 || self.check.has_clone(*plant);
-        let has_cause = self.plants.iter().any(is_harmed) || !self.faults.departures.is_empty();
-        demand!("counting", has_cause, "{trouble}, though no plant has left or lost its disk");
+        // Statuses could be wrong about who counts, so the faults must bear them out. A plant that was still joining has no seat.
+        let (harmed, unharmed) = self.harmed_and_unharmed();
+        let has_cause = harmed >= if self.faults.was_whole { unharmed } else { 1 };
+        demand!("counting", has_cause, "{trouble}, though {unharmed} plants have their disks and {harmed} do not");
         let asks_for_it =
             |status: &Status| status.counting_problem.as_ref().is_some_and(|it| it.contains("found --force"));
         let plant = statuses.iter().find(|(_, status)| asks_for_it(status)).map(|(plant, _)| *plant);

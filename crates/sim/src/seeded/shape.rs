@@ -144,6 +144,9 @@ impl Run {
         self.tablets.clone().into_iter().for_each(|tablet| self.draw_peers(tablet));
         self.world.nodes().for_each(|node| self.start(node));
         self.tablets.clone().into_iter().for_each(|tablet| self.draw_work_list(tablet, true));
+        if self.one_in(3) {
+            self.finalise_from_the_start();
+        }
         self.look_at_all();
         self.await_whole_fleet();
         // Most fleets are up before the work begins.

@@ -5,7 +5,7 @@ use super::shape::Action;
 use crate::NodeId;
 use crate::world::Decrees;
 use std::collections::BTreeMap;
-use twinlaw_history::{Decree, WriterId};
+use twinlaw_history::{Decree, Formats, WriterId};
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{Code, Contents, WorkList};
 
@@ -45,6 +45,8 @@ pub(super) struct Work {
     pub orders: Vec<serde_json::Value>,
     pub unanswered: std::collections::BTreeMap<NodeId, super::orders::Unanswered>,
     decrees: Decrees,
+    /// The root has sealed the decree that finalises the fleet.
+    is_finalised: bool,
 }
 
 /// A new part comes into work after this many actions.
@@ -213,11 +215,28 @@ impl Run {
         self.import(&file)
     }
 
-    /// The root revokes a key that no node has, which only gives its chain something to carry.
+    /// The root finalises the fleet, or revokes a key that no node has, which only gives its chain something to carry.
     fn decree(&mut self) -> Option<()> {
         let writer = WriterId(std::array::from_fn(|_| self.rng.u8(..)));
-        let file = self.seal_decree(Decree::Revoke { writer, last: None });
+        let file = if !self.work.is_finalised && self.rng.bool() {
+            self.check.tally.add("seeds that are finalised midway", 1);
+            self.finalise()
+        } else {
+            self.seal_decree(Decree::Revoke { writer, last: None })
+        };
         self.import(&file)
+    }
+
+    /// Each node gets the decree as it first starts, as in a fleet that `twinlaw init` has made.
+    pub(super) fn finalise_from_the_start(&mut self) {
+        self.check.tally.add("seeds that start finalised", 1);
+        let file = self.finalise();
+        self.world.nodes().for_each(|node| self.import_at(node, &file));
+    }
+
+    fn finalise(&mut self) -> Vec<u8> {
+        self.work.is_finalised = true;
+        self.seal_decree(Formats::FINALISED.decree())
     }
 
     /// Returns the root's whole chain, as a file.

@@ -18,6 +18,8 @@ const EXERCISED: &[&str] = &[
     "recalled values checked",
     "releases accepted",
     "retired plants that returned",
+    "seeds that are finalised midway",
+    "seeds that start finalised",
     "seeds with over five plants",
     "seeds with sites",
     "starts of a plant that had copied orders and has lost a disk",
