@@ -403,7 +403,10 @@ impl Run {
                 demand!("P7", syncs < UNLOADING_SYNCS_MAX, "{tablet} goes on carrying what every plant has");
                 // One whose clone counts in its place is not in touch, and so assures a carrier of nothing.
                 let mut plants = self.plants.clone().into_iter();
-                let in_touch = plants.find(|plant| self.status(*plant).out_of_touch_with.is_empty());
+                let in_touch = plants.find(|plant| {
+                    let status = self.status(*plant);
+                    status.out_of_touch_with.is_empty() && status.counting_problem.is_none()
+                });
                 let pending = self.world.begin_sync(tablet, in_touch.unwrap_or(self.plants[0]));
                 let _ = self.wait(tablet, pending);
                 self.run_for(DRAIN_MS);
