@@ -197,6 +197,11 @@ impl Tablet {
         names.finish(&mut carrier.writer)?;
         carrier.writer.commit()?;
         drop(carrier);
+        // The tally is an estimate. A log that is hardly smaller would be followed by another, again and again.
+        let size_bytes = |next: Snapshot| next.position().0 - next.floor_position().0;
+        if size_bytes(successor.store().snapshot()) + least_bytes / 2 > end.0 - start.0 {
+            return Ok(Err(Obstacle::InUse));
+        }
         while successor.store().needs_maintenance() {
             successor.store().maintain()?;
         }
