@@ -18,14 +18,19 @@ const SLACK_MS: u64 = 100;
 const SETTLE_MS: u64 = 2_000;
 
 impl Run {
-    /// Only one process of a plant counts. Where another runs, a plant may be linked to too few of those that do. In a fleet of
-    /// up to two plants, the process that does not count has no majority without itself.
-    fn awaits_the_end_of_a_clone(&mut self, plant: NodeId) -> bool {
-        let Status { out_of_touch_with: unheard, counting_problem, counted_plants, .. } = self.status(plant);
-        let is_displaced = self.check.has_clone(plant) && counting_problem.is_some();
-        if is_displaced && counted_plants.len() <= 2 {
-            return true;
+    /// Only one process of a plant counts. In a fleet of up to two plants, any other has no majority without itself.
+    fn process_that_can_release(&mut self, plant: NodeId) -> NodeId {
+        let own = self.status(plant);
+        if own.counted_plants.len() > 2 || own.counting_problem.is_none() {
+            return plant;
         }
+        let counts = |it: Status| it.writer == own.writer && it.counting_problem.is_none();
+        self.plants.clone().into_iter().find(|it| counts(self.status(*it))).unwrap_or(plant)
+    }
+
+    /// Where a plant runs twice, another may be linked to too few of the processes that count.
+    fn awaits_the_end_of_a_clone(&mut self, plant: NodeId) -> bool {
+        let unheard = self.status(plant).out_of_touch_with;
         let cloned = Vec::from_iter(self.plants.iter().copied().filter(|it| self.check.has_clone(*it)));
         let statuses = Vec::from_iter(cloned.into_iter().map(|it| self.status(it)));
         let displaced =
@@ -54,6 +59,7 @@ impl Run {
         let late = plants.iter().find(|it| self.world.read(**it, "prompt").is_err());
         demand!("prompt", late.is_none(), "a hold of {plant} is not at {late:?} after {crossing_ms} ms");
 
+        let plant = self.process_that_can_release(plant);
         if self.awaits_the_end_of_a_clone(plant) {
             self.check.tally.add("excused: releases that wait for a clone to be stopped", 1);
             return self.converge();

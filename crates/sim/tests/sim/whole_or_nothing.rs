@@ -253,9 +253,10 @@ fn a_tablet_gives_a_lane_that_it_fetched_while_the_part_was_off_its_list() {
 fn a_wiped_plant_has_what_is_stuck_at_the_others_before_it_takes_an_order() {
     let Fleet { mut world, north, south, west, tablet } = split_fleet();
     world.heal();
-    let fourth = world.add_plant("fourth", &[south]);
+    // With one plant cut off and one wiped, over half are still left.
+    let [fourth, fifth] = ["fourth", "fifth"].map(|name| world.add_plant(name, &[south]));
     world.run_until_quiet();
-    [south, west, fourth].into_iter().for_each(|other| world.cut(north, other));
+    [south, west, fourth, fifth].into_iter().for_each(|other| world.cut(north, other));
     world.run_for(10_000);
     // So much that it comes long after the history does.
     let (writer, mut rng) = (world.add_tablet("writer", &[]), fastrand::Rng::with_seed(1));

@@ -32,26 +32,36 @@ fn a_cut_off_pair_assures_of_nothing() {
 }
 
 #[test]
-fn plants_that_have_forgotten_another_assure_of_nothing() {
-    let (mut world, plants, tablet) = fleet_at(31, &[(Site(0), 2)]);
-    let backups = Vec::from_iter(plants.iter().map(|plant| world.run_backup(*plant)));
-    let far = world.add_plant("far", &plants);
-    world.run_for(60_000);
-    work(&mut world, tablet, far, 100..101);
-    world.restart(tablet);
-    world.kill(far);
-    plants.iter().zip(&backups).for_each(|(plant, backup)| world.restore(*plant, backup));
-    plants.iter().for_each(|plant| world.start(*plant).unwrap());
-    world.run_for(60_000);
-    burden(&mut world, tablet);
-    work(&mut world, tablet, plants[0], 0..30);
-    assert_eq!(has_let_go(&world, tablet), [false; 2]);
-    world.start(far).unwrap();
-    world.run_for(10_000);
-    world.found(plants[0], true).unwrap();
-    world.run_for(70_000);
-    work(&mut world, tablet, plants[0], 30..34);
-    assert_eq!(has_let_go(&world, tablet), [true; 2]);
+fn plants_that_have_forgotten_another_assure_of_nothing_until_it_is_back_or_revoked() {
+    for is_revoked in [false, true] {
+        let (mut world, plants, tablet) = fleet_at(31, &[(Site(0), 2)]);
+        let backups = Vec::from_iter(plants.iter().map(|plant| world.run_backup(*plant)));
+        let far = world.add_plant("far", &plants);
+        world.run_for(60_000);
+        work(&mut world, tablet, far, 100..101);
+        world.restart(tablet);
+        world.kill(far);
+        plants.iter().zip(&backups).for_each(|(plant, backup)| world.restore(*plant, backup));
+        plants.iter().for_each(|plant| world.start(*plant).unwrap());
+        world.run_for(10_000);
+        // Plants that do not count would assure of nothing in any case.
+        world.found(plants[0], true).unwrap();
+        world.run_for(60_000);
+        burden(&mut world, tablet);
+        work(&mut world, tablet, plants[0], 0..30);
+        assert_eq!(has_let_go(&world, tablet), [false; 2]);
+        if is_revoked {
+            let revoke = decree(world.root(), Decree::Revoke { writer: world.identity(far).id(), last: None });
+            world.import(plants[0], &revoke).unwrap();
+        } else {
+            world.start(far).unwrap();
+            world.run_for(10_000);
+            world.found(plants[0], true).unwrap();
+        }
+        world.run_for(70_000);
+        work(&mut world, tablet, plants[0], 30..34);
+        assert_eq!(has_let_go(&world, tablet), [true; 2], "revoked: {is_revoked}");
+    }
 }
 
 /// The tablet is assured under a large budget, and then starts with a small one.
