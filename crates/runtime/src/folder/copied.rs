@@ -5,45 +5,64 @@
 //! that replaces only changed files replaces that one too. Each is known by its time of birth, which copying cannot set. That
 //! time serves only as a name, and is never put in order with another, so no clock matters.
 //!
-//! This misses a snapshot, a copy that is written over the same files, and a plant's file system if that keeps no such time.
+//! Earlier releases neither marked nor noted the lock file. So a store that only they have run is judged once by their rule.
+//!
+//! This misses a snapshot, and a copy that is written over the same files.
 
+use super::files::list_folder;
 use crate::{Code, Replica, Result, Roles};
+use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 use twinlaw_exchange::Provenance;
 use twinlaw_history::Role;
 use twinlaw_history::cbor::Codec;
 use twinlaw_replica::replica::UNCOPIED_NOTES;
 
-/// The folder's birth, and a number that only earlier releases use.
+/// The folder's birth, and [`Births::copied_file_ns`]. An earlier release goes by both after a roll back.
 const NOTE: &str = "births";
 const LOCK_NOTE: &str = "lock-birth";
 
 pub(super) struct Births {
-    folder_ns: u64,
+    folder_ns: Option<u64>,
     lock_ns: Option<u64>,
     had_lock: bool,
+    /// The latest birth of a file that was given an earlier time of change, as one is that `rsync -a` has replaced.
+    copied_file_ns: u64,
 }
 
 pub(super) fn since_1970_ns(time: SystemTime) -> Option<u64> {
     time.duration_since(UNIX_EPOCH).ok()?.as_nanos().try_into().ok()
 }
 
+/// The inode's last change, which copying cannot set.
+fn ctime_ns(file: &Metadata) -> Option<u64> {
+    file.ctime().checked_mul(1_000_000_000)?.checked_add(file.ctime_nsec())?.try_into().ok()
+}
+
 impl Births {
-    /// `had_lock` says that the lock file was there before this start. One that an operator has removed is no sign of a copy.
+    /// Call this before anything is written to the store. `had_lock` says that the lock file was there before this start. One
+    /// that an operator has removed is no sign of a copy.
     pub fn of(store: &Path, had_lock: bool) -> Option<Births> {
         let birth_ns = |path: &Path| since_1970_ns(path.metadata().ok()?.created().ok()?);
+        let if_copied = |path: &PathBuf| {
+            let (born_ns, file) = (birth_ns(path)?, path.metadata().ok()?);
+            // A write under a clock that was set back also puts the inode's last change before its birth.
+            (since_1970_ns(file.modified().ok()?)? < born_ns && ctime_ns(&file)? >= born_ns).then_some(born_ns)
+        };
+        let copied_file_ns = list_folder(store).unwrap_or_default().iter().filter_map(if_copied).max().unwrap_or(0);
         let lock_ns = birth_ns(&store.join(twinlaw_store::LOCK_FILE));
-        Some(Births { folder_ns: birth_ns(store)?, lock_ns, had_lock })
+        Some(Births { folder_ns: Some(birth_ns(store)?), lock_ns, had_lock, copied_file_ns })
     }
 
-    /// Where files have no time of birth, as on Android. Nothing writes to the lock file, and copying cannot set the time of
-    /// an inode's last change either. A change of owner passes for a copy, which costs a tablet only a generation.
-    pub fn by_lock_file(store: &Path) -> Option<Births> {
-        let lock = store.join(twinlaw_store::LOCK_FILE).metadata().ok()?;
-        let changed_ns = lock.ctime().checked_mul(1_000_000_000)?.checked_add(lock.ctime_nsec())?;
-        Some(Births { folder_ns: changed_ns.try_into().ok()?, lock_ns: None, had_lock: true })
+    /// Where files have no time of birth, as on Android. Nothing writes to the lock file there, so its inode's last change names
+    /// it. A change of owner passes for a copy, which costs a tablet a generation and puts a plant in doubt.
+    pub fn by_lock_file(store: &Path, role: Role) -> Option<Births> {
+        let changed_ns = Some(ctime_ns(&store.join(twinlaw_store::LOCK_FILE).metadata().ok()?)?);
+        // Earlier releases noted that time for a tablet's folder, and nothing for a plant.
+        let (folder_ns, lock_ns) = if role == Role::Tablet { (changed_ns, None) } else { (None, changed_ns) };
+        Some(Births { folder_ns, lock_ns, had_lock: true, copied_file_ns: 0 })
     }
 
     /// The store that a start with a `mark` has made is no copy. A tablet's store that is new at any start but the first in its
@@ -55,12 +74,16 @@ impl Births {
             tracing::warn!(%error, "cannot note whether an earlier release made this folder");
         }
         let lock = self.lock_ns.map(|birth_ns| birth_ns.to_cbor());
-        let has_other_lock = replica.note(LOCK_NOTE).zip(lock.as_ref()).is_some_and(|(noted, lock)| noted != lock[..]);
+        let has_other_folder = self.folder_ns.is_some() && self.folder_ns != noted.map(|(folder_ns, _)| folder_ns);
+        let has_other_files = match replica.note(LOCK_NOTE) {
+            Some(noted) => self.had_lock && lock.as_ref().is_some_and(|lock| noted != lock[..]),
+            None => noted.is_some_and(|(_, file_ns)| file_ns < self.copied_file_ns),
+        };
         let mut settled = Ok(());
-        if noted.is_none_or(|(folder_ns, _)| folder_ns != self.folder_ns) || (has_other_lock && self.had_lock) {
+        if has_other_folder || has_other_files {
             let is_backup = replica.generation() > 0;
             replica.tablet().inspect(|tablet| tablet.forget_served());
-            if !is_tablet && (matches!(mark, None | Some(Provenance::Lost)) || noted.is_some()) {
+            if !is_tablet && (matches!(mark, None | Some(Provenance::Lost)) || noted.is_some() || has_other_files) {
                 replica.forget_notes(&UNCOPIED_NOTES);
             }
             let raised = if is_tablet && (noted.is_some() || (!first_start && replica.generation() == 0)) {
@@ -73,7 +96,8 @@ impl Births {
                 is_tablet && (noted.is_some() || is_backup || (has_run && mark.is_none() && replica.entries() == 0));
             let now_ms = since_1970_ns(SystemTime::now()).map_or(i64::MAX, |ns| (ns / 1_000_000) as i64);
             let raised = if has_lost { replica.as_tablet().forget_past(now_ms).and(raised) } else { raised };
-            settled = raised.and_then(|()| replica.set_note(NOTE, Some(&(self.folder_ns, 0_u64).to_cbor())));
+            let births = self.folder_ns.map(|folder_ns| (folder_ns, self.copied_file_ns).to_cbor());
+            settled = raised.and_then(|()| replica.set_note(NOTE, births.as_deref()));
         }
         match settled.and_then(|()| replica.set_note(LOCK_NOTE, lock.as_deref())) {
             // A tablet must deliver whatever is wrong with its disk.
@@ -98,7 +122,7 @@ mod tests {
             // The kernel's clock for files is coarse.
             std::thread::sleep(std::time::Duration::from_millis(50));
             let _open = RealDisk::open(store).unwrap();
-            Births::by_lock_file(store).unwrap().folder_ns
+            Births::by_lock_file(store, Role::Tablet).unwrap().folder_ns
         };
         let first_ns = start(store.path());
         assert_eq!(start(store.path()), first_ns);

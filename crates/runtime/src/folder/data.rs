@@ -144,8 +144,8 @@ impl DataFolder {
         let disk = Arc::new(RealDisk::open_as(&self.store_path(), fuse.map(Fuse::guest))?);
         let has_run = spare::exists(&self.path);
         let was_wiped = has_run && twinlaw_store::Disk::list(&*disk).is_ok_and(|files| files.is_empty());
-        let of_a_tablet = || Births::by_lock_file(&self.store_path()).filter(|_| identity.role() == Role::Tablet);
-        let births = Births::of(&self.store_path(), had_lock).or_else(of_a_tablet);
+        let by_lock_file = || Births::by_lock_file(&self.store_path(), identity.role());
+        let births = Births::of(&self.store_path(), had_lock).or_else(by_lock_file);
         let replica = crate::start_replica(disk, identity, seed, options)?;
         spare::keep(&self.path);
         let mark = mark::read(&self.path)?;
