@@ -3,7 +3,7 @@
 use crate::link::Link;
 use crate::message::Message;
 use crate::{Command, Ends, Exchange, LinkId, Output, PlantLink, Problem};
-use twinlaw_history::{Enrolment, Role};
+use twinlaw_history::{Enrolment, Role, WriterId};
 
 /// Ends the last words to a revoked peer. A tablet shows them in its status, since no retry will help.
 pub(super) const IS_REVOKED: &str = " is revoked";
@@ -82,6 +82,13 @@ impl Exchange {
     pub(super) fn hang_up(&mut self, id: LinkId, reason: &str) {
         self.node.out.push_back(Output::Network(Command::Close(id)));
         self.link_down(id, reason);
+    }
+
+    /// Ends the links to a plant, so that to catch up with that plant takes all that it holds by now.
+    pub fn hear_again(&mut self, plant: WriterId) {
+        for id in self.node.link_ids(|link| link.peer.id() == plant) {
+            self.close(id, "the peer has got more history, and must be heard again");
+        }
     }
 
     /// Ends the links on which this node has said what it is.

@@ -965,6 +965,29 @@ fn a_plant_with_no_archive_waits_for_the_archives_of_the_rebuilt_plant_that_it_j
 }
 
 #[test]
+fn a_plant_with_no_archive_is_not_ready_until_it_has_what_the_awaited_archive_had() {
+    for is_restarted in [false, true] {
+        let (mut world, [plant]) = fleet();
+        let share = unmount_the_only_hold(&mut world, plant);
+        rebuild(&mut world, plant);
+        await_ready(&mut world, plant);
+        let new = world.add_plant("new", &[plant]);
+        run_for(&mut world, 20_000);
+        assert_waits(&mut world, new, "archives of plant-0");
+        world.places()[1].edit(|objects| *objects = share);
+        if is_restarted {
+            world.kill(plant);
+            world.start(plant).unwrap();
+            assert!(world.run_until(60_000, |world| world.replica(plant).store().is_stuck()), "it asks to leap");
+            world.kill(plant);
+            world.start(plant).unwrap();
+        }
+        assert!(world.run_until(60_000, |world| is_ready(world, new)));
+        assert_eq!(world.read(new, "B-0").unwrap()["status"], "held");
+    }
+}
+
+#[test]
 fn an_accepted_stand_in_does_not_pass_for_the_share_that_has_covered_it_since() {
     for is_lost in [false, true] {
         let (mut world, [plant]) = fleet();

@@ -19,6 +19,9 @@ const ARCHIVISTS_NOTE: &str = "archivists";
 pub(in crate::core) struct Hearsay {
     /// Each plant's last start that has said a word, and so has an archive, with its [`Word::awaits_archive`]. That outlasts its link.
     speakers: BTreeMap<PlantStart, bool>,
+    /// The plants whose wait has ended, each with whether its links have been ended since. That word overtakes the history that the
+    /// archive had, and so does not end this plant's wait.
+    unfetched: BTreeMap<WriterId, bool>,
     /// See [`ARCHIVISTS_NOTE`].
     archivists: BTreeSet<WriterId>,
     /// From when on the note is to be saved.
@@ -28,10 +31,14 @@ pub(in crate::core) struct Hearsay {
 impl Hearsay {
     pub fn new(replica: &Plant) -> Hearsay {
         let noted = replica.note(ARCHIVISTS_NOTE).and_then(|bytes| BTreeSet::from_cbor(&bytes).ok());
-        Hearsay { speakers: BTreeMap::new(), archivists: noted.unwrap_or_default(), save_ms: None }
+        let (speakers, unfetched) = Default::default();
+        Hearsay { speakers, unfetched, archivists: noted.unwrap_or_default(), save_ms: None }
     }
 
     pub(super) fn hear(&mut self, plant: PlantStart, word: &Word) {
+        if !word.awaits_archive && self.speakers.iter().any(|((id, _), awaits)| *id == plant.0 && *awaits) {
+            self.unfetched.insert(plant.0, false);
+        }
         self.speakers.retain(|(id, _), _| *id != plant.0);
         self.speakers.insert(plant, word.awaits_archive);
         if word.attested.is_some() || word.held > 0 {
@@ -72,8 +79,26 @@ impl PlantCore {
         speakers.map(|((plant, _), awaits)| (self.plant_name(*plant), *awaits))
     }
 
+    fn relies_on_others_archives(&self) -> bool {
+        self.eras.is_none() && !self.exchange.is_established() && !self.config.start_alone
+    }
+
+    /// Catches up anew with each plant that has ceased to wait for its archives.
+    pub(in crate::core) fn fetch_others_archives(&mut self) {
+        if !self.relies_on_others_archives() {
+            return;
+        }
+        let exchange = &mut self.exchange;
+        self.hearsay.unfetched.retain(|plant, is_heard_again| {
+            if !std::mem::replace(is_heard_again, true) {
+                exchange.hear_again(*plant);
+            }
+            !exchange.is_gone(*plant) && !exchange.plants().any(|it| it.enrolment.id() == *plant && it.caught_up)
+        });
+    }
+
     pub(super) fn reason_to_wait_for_others_archives(&self) -> Option<String> {
-        if self.exchange.is_established() || self.config.start_alone {
+        if !self.relies_on_others_archives() {
             return None;
         }
         let is_new = self.replica.provenance() == Provenance::New;
@@ -82,8 +107,8 @@ impl PlantCore {
             .plants()
             .filter(|it| it.ready && self.hearsay.speakers.get(&(it.enrolment.id(), it.start)) != Some(&true));
         let is_vouched_for = sure.any(|it| it.caught_up && (is_new || it.standing.is_unbroken));
-        let names =
-            BTreeSet::from_iter(self.plants_with_archives().filter_map(|(name, awaits)| awaits.then_some(name)));
+        let waiting = self.plants_with_archives().filter_map(|(name, awaits)| awaits.then_some(name));
+        let names = BTreeSet::from_iter(waiting.chain(self.hearsay.unfetched.keys().map(|id| self.plant_name(*id))));
         (!names.is_empty() && !is_vouched_for).then(|| {
             format!(
                 "waiting for the archives of {}, which may have later history. The status there says what to do. Starting this \

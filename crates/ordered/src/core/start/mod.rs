@@ -64,6 +64,7 @@ impl PlantCore {
         if self.replica.is_ready() {
             return;
         }
+        self.fetch_others_archives();
         let keepers = BTreeSet::from_iter(self.own_lists().into_iter().flat_map(|list| list.plants));
         let is_replaced = |name: &str, id| {
             let mut namesakes =
