@@ -23,6 +23,8 @@ from typing import Any, Protocol
 from launcher import NodeProcess
 
 Json = dict[str, Any]
+# The first keeps no list of the plants that count, and the others keep none in a fleet of one.
+RELEASES_WITH_NO_LIST = ("TWINLAW_OLD", "TWINLAW_PREVIOUS", "TWINLAW_LAST")
 
 
 def need(holds: object, shortfall: str) -> None:
@@ -102,18 +104,22 @@ class Node:
         options += [word for peer in peers for word in ("--peer", peer if isinstance(peer, str) else peer.address)]
         self.process = NodeProcess(program, self.data, options, Path(f"{self.data}.log"), env)
         if self.founds:
-            self._founding = threading.Thread(target=self._found_once, args=(self.process,), daemon=True)
+            keeps_no_list = binary() in map(os.environ.get, RELEASES_WITH_NO_LIST)
+            self._founding = threading.Thread(target=self._found_once, args=(self.process, keeps_no_list), daemon=True)
             self._founding.start()
         return self.process
 
-    def _found_once(self, process: NodeProcess) -> None:
-        """Tries again only while a peer is silent. A released program has no such call, so the next start tries again."""
+    def _found_once(self, process: NodeProcess, keeps_no_list: bool) -> None:
+        """Tries again only while a peer is silent.
+
+        A released program has no such call, and founds by itself. Its upgrade must need no `found`, unless it keeps no list.
+        """
 
         def is_answered() -> bool:
             try:
                 self.call("POST", "found", b"{}")
             except urllib.error.HTTPError as error:
-                self.founds = error.code != 409
+                self.founds = keeps_no_list if error.code == 404 else error.code != 409
                 return error.code < 500
             except http.client.HTTPException:
                 return False

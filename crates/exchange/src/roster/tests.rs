@@ -226,23 +226,29 @@ impl Fleet {
         2 * intact.count() <= known.steps.values().filter(|step| step.stage() < Stage::Retired).count()
     }
 
+    fn found_by_force(&mut self, present: &[usize]) {
+        let absent = Vec::from_iter(self.all().filter(|it| !present.contains(it)).map(id));
+        self.change(present[0], |it| it.force_out(&absent, &Vec::from_iter(present.iter().copied().map(id)), 8));
+        self.settle(present);
+    }
+
     /// Returns how many states there are.
     fn check_every_state(self) -> usize {
         let (mut seen, mut open) = (BTreeSet::from([self.clone()]), vec![self.clone()]);
         while let Some(fleet) = open.pop() {
             fleet.check_releases();
             let left = Vec::from_iter(self.all().filter(|plant| !fleet.plants[0].revoked.contains(&id(*plant))));
-            let (healed, all) =
+            let (mut healed, all) =
                 (fleet.after(|it| it.settle(&left)), String::from_iter(left.iter().map(usize::to_string)));
             let is_whole = |plant: &Membership| {
                 plant.counts() && names(plant) == [all.clone()] && plant.quorums()[0].leaving.is_empty()
             };
             let is_harmed = !fleet.in_doubt.is_empty() || left.len() < self.plants.len();
-            let needs_force = is_harmed && fleet.has_lost_half(&left);
-            assert!(
-                needs_force || left.iter().all(|it| is_whole(&healed.plants[*it])),
-                "once all have met, {fleet:#?} becomes {healed:#?}"
-            );
+            let are_whole = |fleet: &Fleet| left.iter().all(|it| is_whole(&fleet.plants[*it]));
+            if is_harmed && fleet.has_lost_half(&left) && !are_whole(&healed) {
+                healed.found_by_force(&left);
+            }
+            assert!(are_whole(&healed), "once all have met, {fleet:#?} becomes {healed:#?}");
             open.extend(fleet.next(&self).into_iter().filter(|next| seen.insert(next.clone())));
         }
         seen.len()
