@@ -364,7 +364,7 @@ impl Times {
         orders.retain(|&order| options.date_order.is_none_or(|given| given == order));
         for Claim { line, name, text, written } in &self.claims {
             if let Some(zone) = &written.shared_zone {
-                let fix = format!("give its offset, as in --utc-offset {zone}=-05:00");
+                let fix = format!("give its offset, as in --utc-offset {zone}=+HH:MM or {zone}=-HH:MM");
                 return Err(Error::at(
                     *line,
                     format_args!("in {}, {zone} may be one of several zones; {fix}", quoted(text)),

@@ -1,6 +1,6 @@
 //! Decimal points, decimal commas and thousands separators in CSV.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use crate::DecimalMark;
 use crate::number::{self, Decimal};
@@ -16,6 +16,8 @@ pub(super) struct Marks {
     comma_is_likely: bool,
     has_point: bool,
     has_comma: bool,
+    /// The marks that can only be decimal in some cell.
+    shown: BTreeSet<char>,
     /// A cell has a mark that can only be decimal, or the file's separator is the comma.
     is_settled: bool,
     /// Some characteristic has a number such as `1.200` that fits its whole numbers, such as 950, better as thousands.
@@ -52,6 +54,7 @@ impl Marks {
             comma_is_likely,
             has_point: false,
             has_comma: false,
+            shown: BTreeSet::new(),
             is_settled,
             has_thousands: false,
             of_row: Sizes::default(),
@@ -66,6 +69,7 @@ impl Marks {
             self.has_comma |= mark == ',';
             self.comma_is_likely |= mark == ',' && !doubtful;
             self.is_settled |= !doubtful;
+            self.shown.extend((!doubtful).then_some(mark));
             let thousandths = doubtful.then(|| text.replace(mark, "").parse().ok()).flatten();
             self.of_row.least_doubtful = self.of_row.least_doubtful.into_iter().chain(thousandths).min();
         } else if let Ok(whole) = text.parse::<u64>() {
@@ -93,8 +97,14 @@ impl Marks {
         let mark = match (last_mark(text), self.given) {
             (None, _) => '.',
             (Some((mark, false)), _) => mark,
-            (_, Some(DecimalMark::Point)) => '.',
-            (_, Some(DecimalMark::Comma)) => ',',
+            (Some((mark, true)), Some(given)) => {
+                let given = if given == DecimalMark::Point { '.' } else { ',' };
+                if self.shown.contains(&mark) && !self.shown.contains(&given) {
+                    let fix = format!("the file's other decimals have {mark:?}, so check --decimal");
+                    return Err(thousands::refusal(text, &fix));
+                }
+                given
+            }
             (Some(('.', _)), None) if !self.has_comma && is_decimal => '.',
             (Some((',', _)), None) if !self.has_point && self.comma_is_likely && is_decimal => ',',
             _ => return Err(thousands::refusal(text, "give --decimal point or --decimal comma")),

@@ -74,6 +74,23 @@ fn a_number_with_two_readings_is_refused() {
 }
 
 #[test]
+fn a_standing_decimal_option_makes_no_thousands_of_the_files_own_decimal_mark() {
+    for (mark, rows, expected) in [
+        (DecimalMark::Comma, "A;10.010\nB;0.5", None),
+        (DecimalMark::Point, "A;10,010\nB;0,5", None),
+        (DecimalMark::Comma, "A;10.010\nB;0,5", Some("10010")),
+        (DecimalMark::Comma, "A;10.010\nB;0,5\nC;0.5", Some("10010")),
+        (DecimalMark::Point, "A;10.010\nB;0,5", Some("10.010")),
+    ] {
+        let (text, options) = (format!("char;value\n{rows}\n"), Options { decimal: Some(mark), ..for_part("P") });
+        match expected {
+            Some(value) => assert_eq!(fields(&convert("a.csv", &text, &options), "value")[0], value),
+            None => crate::assert_refused("a.csv", &text, &options, "check --decimal"),
+        }
+    }
+}
+
+#[test]
 fn values_keep_their_digits() {
     let text = "char;value\nA;1.234,50\nA;,50\nA;1,250E-02\nA;2E3\nA;−3\nA;25,399999999999999\n";
     assert_eq!(read(text, "value"), ["1234.50", "0.50", "0.01250", "2000", "-3", "25.399999999999999"]);
