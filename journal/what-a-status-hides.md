@@ -13,6 +13,7 @@ A fold of that release lacks the term, and is made again if its status may have 
 **Deep readings keep their bytes.** Marking escapes there was one line. But two builds run side by side for weeks, and an auditor compares their bytes. A new field in the request would get 400 from an old node, which a new
 command meets during an upgrade. So the pages and the commands ask with the header `Twinlaw-Findings: all`, which an old node passes over.
 
-**Not changed.** The remarks of `replay` and of the second verifier still name only the worst component, as the format defines them. `why` names the finding, also from an export.
+**Exports and work lists.** At first the remarks of `replay` named only the worst component, and `work` had no grounds. A second model added both. It also found that the
+verifier still broke a tie between components by name, so that the two programs named different ones.
 
 **Tests.** `views::a_crack_shows_in_every_view_of_the_assemblies_above_it`, the seeded comparison of listings with readings in `replica::recalls`, and the pages' tests.

@@ -22,6 +22,7 @@ TIMEOUT_S = 30
 _CAVEATS = [
     r"held (\d+) entr\w+ beyond this basis\W+with those, the part reads ([\w-]+)",
     r"worst component, \W(.*)\W, (reads [\w-]+|is not in the file)",
+    r"component \W(.*)\W has an open finding",
     r"by laws 5, (?:the part|its component \W(.*)\W) reads worse: ([\w-]+)",
     r"piece of a lost shift or order, in (\d+) run",
     r"cites (\d+) photos?, and the file has (\d+)",

@@ -9,7 +9,7 @@ from twinlaw_verifier.replay import replay
 
 from .drafts import Draft, Pack, Tree, sign
 from .product import Twinlaw
-from .sketches import EMPTY_PLAN_ID, NOTE, Sketch, effect
+from .sketches import EMPTY_PLAN_ID, HELD, HOLD, NOTE, Sketch, effect
 from .test_vectors import VECTORS
 
 
@@ -139,7 +139,20 @@ def test_a_component_reads_worse_beside_one_that_was_bad_already(twinlaw: Twinla
         sketch.write(sketch.tablet, part, [patch])
     assert _remarks(twinlaw, sketch.to_bytes()).splitlines() == [
         "its worst component, 'B', reads escape",
+        "its component 'B' has an open finding",
         "by laws 5, its component 'C' reads worse: escape",
+    ]
+
+
+def test_of_two_held_components_the_one_with_an_open_finding_is_named(twinlaw: Twinlaw) -> None:
+    sketch = Sketch()
+    for part in "BC":
+        sketch.install([part], "A")
+        sketch.order(part, [HOLD], [HELD])
+    sketch.write(sketch.tablet, "C", [[1, 0, None, "crack", ""]])
+    assert _remarks(twinlaw, sketch.to_bytes()).splitlines() == [
+        "its worst component, 'C', reads held",
+        "its component 'C' has an open finding",
     ]
 
 

@@ -18,9 +18,10 @@ LAWS_OF_STATUSES = 5
 
 def caveats(export: Export, state: State) -> Iterator[str]:
     """`state` is the export's part at its basis."""
-    components = deep.component_statuses(export, state)
+    states = deep.states_within(export, state)
+    components = deep.component_statuses(state, states)
     yield from _old_basis(export, state)
-    yield from _worst_component(export, components)
+    yield from _bad_components(export, components, states)
     if state.laws < LAWS_OF_STATUSES:
         yield from _worse_by_the_newest(export, state, components)
     if runs := state.effects.pieces():
@@ -49,11 +50,25 @@ def _is_worse(status: str, other: str) -> bool:
     return WORST_FIRST.index(status) < WORST_FIRST.index(other)
 
 
-def _worst_component(export: Export, components: dict[str, str]) -> Iterator[str]:
+def _bad_components(
+    export: Export, components: dict[str, str], states: dict[str, State]
+) -> Iterator[str]:
+    faulty = {part for part in components if states[part].evidence.open_findings}
+
+    def rank(part: str) -> tuple[int, bool, bool, str]:
+        return (
+            WORST_FIRST.index(components[part]),
+            part not in faulty,
+            part not in export.lanes,
+            part,
+        )
+
     if components:
-        worst = _worst(components)
+        worst = min(components, key=rank)
         how = f"reads {components[worst]}" if worst in export.lanes else "is not in the file"
         yield f"its worst component, {worst!r}, {how}"
+    if faulty:
+        yield f"its component {min(faulty, key=rank)!r} has an open finding"
 
 
 def _worse_by_the_newest(export: Export, state: State, components: dict[str, str]) -> Iterator[str]:
@@ -61,7 +76,7 @@ def _worse_by_the_newest(export: Export, state: State, components: dict[str, str
     by = f"by laws {newer.laws}"
     if _is_worse(newer.status, state.status):
         yield f"this reading is by laws {state.laws}; {by}, the part reads worse: {newer.status}"
-    statuses = deep.component_statuses(export, newer).items()
+    statuses = deep.component_statuses(newer, deep.states_within(export, newer)).items()
     if worse := {part: status for part, status in statuses if _is_worse(status, components[part])}:
         worst = _worst(worse)
         yield f"{by}, its component {worst!r} reads worse: {worse[worst]}"

@@ -31,7 +31,7 @@ def as_json(value: object) -> object:
     if isinstance(value, list):
         return [as_json(item) for item in value]
     if hasattr(value, "__dict__"):
-        optional = ("unreleased_component", "open_finding_in")
+        optional = ("grounds", "unreleased_component", "open_finding_in")
         return {name: as_json(it) for name, it in vars(value).items() if it or name not in optional}
     return value
 

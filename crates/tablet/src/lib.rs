@@ -26,6 +26,6 @@ pub use recording::{Attachment, Concern, Further, Patch, Recorded, Taken, Verdic
 pub use status::{Peer, Status, Synced};
 pub use tablet::{Settings, Tablet};
 pub use trail::{Entry, EntryKind, Photo};
-pub use work::{Component, Lack, PartStatus, ToDo, Work};
+pub use work::{Component, Ground, Lack, PartStatus, ToDo, Work};
 
 uniffi::setup_scaffolding!();

@@ -2,7 +2,7 @@
 
 use crate::{Result, Tablet, TabletError};
 use std::collections::BTreeSet;
-pub use twinlaw_laws::Status as PartStatus;
+pub use twinlaw_laws::{Ground, Status as PartStatus};
 pub use twinlaw_runtime::{Component, Lack, ToDo, Work};
 use twinlaw_runtime::{WorkList, WorkQuery};
 
@@ -19,6 +19,16 @@ pub enum PartStatus {
     Nonconforming,
     InWork,
     Released,
+}
+
+/// What stands against an escape, or a scrapped, contested or held part, that its status does not say.
+#[uniffi::remote(Enum)]
+pub enum Ground {
+    OpenFinding,
+    /// The hold of a lot's recall is open.
+    RecalledLot,
+    /// A void or the recall of a gauge has struck some of an escape's values.
+    VoidedValues,
 }
 
 #[uniffi::remote(Record)]
@@ -58,6 +68,9 @@ pub struct Work {
     pub part: String,
     /// None if the tablet holds nothing of the part, or withholds it until the next sync.
     pub status: Option<PartStatus>,
+    /// Show these with the status.
+    #[uniffi(default)]
+    pub grounds: Vec<Ground>,
     /// A bad component at any depth. Show it with the status.
     pub unreleased_component: Option<Component>,
     /// The part is not followed, or has joined the list since the last sync. So what is shown may be of any age.

@@ -9,8 +9,8 @@ from .registers import reached
 from .states import WORST_FIRST, State, state_at
 
 
-def component_statuses(export: Export, top: State) -> dict[str, str]:
-    """Each component is read at all that the exporter held of it."""
+def states_within(export: Export, top: State) -> dict[str, State]:
+    """The assembly and its components, by name. Each component is read at all that the exporter held of it."""
     states = {top.part: top}
 
     def components(part: str) -> set[str]:
@@ -19,9 +19,15 @@ def component_statuses(export: Export, top: State) -> dict[str, str]:
         return states[part].effects.components
 
     reached(top.part, components)
+    return states
+
+
+def component_statuses(top: State, states: Mapping[str, State]) -> dict[str, str]:
+    """`states` are those within `top`."""
     found = {part: state.status for part, state in states.items()}
     if top.laws >= 2:
-        for part in _between_cycles({part: components(part) for part in states}):
+        below = {part: state.effects.components for part, state in states.items()}
+        for part in _between_cycles(below):
             found[part] = min(found[part], "contested", key=WORST_FIRST.index)
     del found[top.part]
     return found

@@ -304,6 +304,7 @@ class ToDo(TypedDict):
 class Work(TypedDict):
     part: str
     status: PartStatus | None
+    grounds: NotRequired[list[Ground]]
     unreleased_component: NotRequired[Component]
     stale: bool
     revisions: list[str]

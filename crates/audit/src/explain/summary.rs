@@ -1,5 +1,6 @@
 //! What a replay trusted, what it checked, and what it cannot show.
 
+use super::why::tell_a_components_finding;
 use super::{Report, counted, entry_count, time};
 use crate::contents::Doubt;
 use crate::{Dossier, View};
@@ -39,11 +40,13 @@ impl View<'_> {
                 "The exporter held {beyond} beyond this basis. With those, the part reads {status}."
             ));
         }
-        let components = self.components();
+        let deep = self.deep(self.state.laws());
+        let components = deep.worst_first(self.part);
         if let Some((status, part)) = components.first() {
             let status = status.map_or("is not in the file".into(), |status| format!("reads {status}"));
             report.line(format_args!("Its worst component, {part:?}, {status}."));
         }
+        tell_a_components_finding(&mut report, &components, &deep);
         self.tell_newer_laws(&mut report);
         let pieces = self.state.pieces().count() as u64;
         if pieces > 0 {

@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Action, Disposition, Step, effect_id};
 use twinlaw_history::{Basis, EffectId, PlanId, Position};
-use twinlaw_laws::{Archive, Laws, Status, order_of};
+use twinlaw_laws::{Archive, Deep, Laws, Status, order_of};
 
 /// Each release takes a replay at its own basis. More than one stands only if plants released concurrently.
 const RELEASES_TOLD_MAX: usize = 4;
@@ -43,9 +43,7 @@ impl View<'_> {
         {
             why.report.line(format_args!("But its component {part:?} is {}.", standing(*status)));
         }
-        if let Some((_, part)) = components.iter().find(|(_, part)| deep.with_findings.contains(part)) {
-            why.report.line(format_args!("Its component {part:?} has an open finding."));
-        }
+        tell_a_components_finding(&mut why.report, &components, &deep);
         why.report.line(format_args!(
             "This is from {}, at basis {}",
             entry_count(self.lane.entries()),
@@ -93,6 +91,13 @@ impl View<'_> {
             }
         }
         picked
+    }
+}
+
+/// Names the first of `components` that has an open finding.
+pub(super) fn tell_a_components_finding(report: &mut Report, components: &[(Option<Status>, String)], deep: &Deep) {
+    if let Some((_, part)) = components.iter().find(|(_, part)| deep.with_findings.contains(part)) {
+        report.line(format_args!("Its component {part:?} has an open finding."));
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use twinlaw_exchange::{Delivered, WorkList};
 use twinlaw_files::{SEQUENCE, plan_order};
-use twinlaw_laws::{State, Status, ToDo};
+use twinlaw_laws::{Ground, State, Status, ToDo};
 use twinlaw_replica::recall::awaited::once_recalled;
 use twinlaw_replica::{Component, Result, Showing};
 
@@ -24,11 +24,13 @@ pub struct Work {
     pub part: String,
     /// None if the tablet holds nothing of it, or withholds it until the next sync.
     pub status: Option<Status>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub grounds: Vec<Ground>,
     /// See [`Status::is_marked_by`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreleased_component: Option<Component>,
     /// It is not followed, is withheld, or has joined the list since the last sync with a plant. So what is shown may be of any age.
-    /// Or a recall will make it worse.
+    /// Or it is owed a void or a hold that will make it worse.
     pub stale: bool,
     /// The names of those in force. With none, the tablet does not know what to measure.
     pub revisions: Vec<String>,
@@ -54,7 +56,9 @@ fn of_state(part: &str, state: &State, recalls: &State) -> (Work, bool) {
     placed.sort_by(|a, b| plan_order((a.0, &a.1.characteristic), (b.0, &b.1.characteristic)));
     let to_do = placed.into_iter().map(|(_, it)| it).collect();
     let revisions = state.revision_names().map(str::to_owned).collect();
-    (Work { status: Some(state.status()), revisions, to_do, ..Work::default() }, state.components().next().is_some())
+    let status = state.status();
+    let work = Work { status: Some(status), grounds: state.grounds(status), revisions, to_do, ..Work::default() };
+    (work, state.components().next().is_some())
 }
 
 impl Tablet {
