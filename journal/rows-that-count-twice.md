@@ -16,6 +16,10 @@ Such a load has no row marks. Its call was named by its instants, so tablets in 
 The cost is one new duplicate outside UTC: a sheet that was loaded before the fleet was finalised, and again after that at a tablet which lacks its part.
 That case dies out with the old sheets. The case of two zones would have stayed for good.
 
+We first called that duplicate a limit, since the plant gets the same bytes from two sheets that differ in a report's number. A second model disagreed. The second tablet has the file, and could
+state its earlier name too, so the bytes are the same only because we leave that out. It is an open bug, whose fix is a law that joins calls by two names. Naming by local times only
+those sheets that are dated after the finalising would narrow it with no law, but a decree has no time.
+
 ## The limits
 
 In each, the tablet that loads the row lacks the first copy, and the plant later holds the same bytes in both histories.
@@ -26,7 +30,6 @@ In each, the tablet that loads the row lacks the first copy, and the plant later
 | A wipe under an earlier release | The tablet loaded the untimed row, and was wiped. That release left no sign. | The tablet was never wiped, and another had loaded an equal test. | It would stop every upgraded tablet that is offline. |
 | An earlier release's zone | It read `08:00` at +01:00, and stated no offset. This release reads the same file at +09:00. | Two machines in those zones each wrote that value at their own `08:00`. Only a stated offset lets the laws choose to join such rows. | The second tablet has no sign of the first load. |
 | A gauge's code, or a zone in a heading | One file was read in two ways. | Two files differed in just that gauge or that instant. No entry has its file's bytes. | The same |
-| A sheet from before the fleet was finalised | One sheet was named by its instants, and then by its local times. | Two sheets differed in text that no patch keeps, such as a report's number. | The same |
 
 With a time of day on the row, or with the same text, a carrier's copy counts once.
 

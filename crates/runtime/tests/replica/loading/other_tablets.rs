@@ -352,7 +352,7 @@ fn in_utc_such_a_sheet_counts_once_across_the_finalising() {
     assert_eq!(shop.counting("S1", "C1").0, 2);
 }
 
-/// A limit: nothing shows that a load which is named by its instants had the text of one that is named by its local times.
+/// An open bug: a load that is named by its local times does not also state the name that its instants give it.
 #[test]
 #[should_panic(expected = "the sheet counts twice")]
 fn outside_utc_such_a_sheet_counts_once_across_the_finalising() {
