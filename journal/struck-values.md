@@ -90,6 +90,23 @@ With no strike, the difference is below the noise. An earlier set of runs, made 
 The switch left on what a state keeps about loads, and the id that a load states, so those are in both columns. A retested part keeps its mark, so the sweep
 looks at it again after each change and each start. This benchmark has no warming step, which a running plant adds to the release of a retested part.
 
+## What a second model found
+
+It played such histories on three real plants, with splits, releases and a plant of `cb3e7c20`. No plant released a bad part, and none went on holding and lifting.
+
+But only a release and an export looked for the hold that a part is owed. An offline tablet that loaded a voided row with `--replace` turned its own `escape` into a plain
+`released`, in `read`, `why`, `diff`, `work` and `parts`, until its next sync. The check that marks a reading ahead of a recall now covers that hold too. A tablet cannot tell which parts
+were released before the upgrade, so it marks those as well.
+
+`archive export` passed every part that was owed the hold. It sought a change since the upgrade in the log, and its scratch store has all of its history below the floor. A node that
+noted no upgrade now takes every part for changed. A plant had the same gap between dropping a lane and sweeping it, and now asks its catalogue.
+
+An export at an earlier basis stays refused where the hold cannot be written. Letting it pass was considered, but the pages export at the present basis, and components are always read
+at the exporter's heads. `export --as-held` is the way out.
+
+A plant with an empty disk holds parts that the others only list. Sparing what it fetched at its start was considered. But the same history reaches it if a plant got a
+reload after the upgrade and was lost before it wrote the hold, so that would leave a bad part released.
+
 ## What is left
 
 A sheet that is given a new date, or an `--again` that is false, has the same bytes as a retest with the same result.

@@ -17,8 +17,10 @@ const UNSYNCED = {
   notice: "The part has joined this tablet's list since its last sync with a plant, so its history may be old",
 };
 export const RECALLED = {
-  brief: "now recalled",
-  notice: "A recall covers this part or a component, and is not yet in its history, so it is worse than shown",
+  brief: "now recalled or in question",
+  notice:
+    "A recall covers this part or a component, or one of them rests on a file's value that may be a struck one again. " +
+    "The void or hold for that is not yet in the history, so the part is worse than shown",
 };
 export const RECALLING = {
   brief: "a recall is under way",
@@ -54,7 +56,7 @@ export async function reach(signal) {
   const followed = list.parts && new Set(list.parts);
   const unsynced = new Set(list.unsynced);
   /**
-   * Only a recall makes a node mark a part as stale that it follows and has synced.
+   * Only a void or a hold that a part is owed makes it stale while it is followed and synced.
    * @type {(part: string, isMarkedStale?: boolean) => Staleness | undefined}
    */
   const staleness = (part, isMarkedStale) =>

@@ -173,11 +173,12 @@ class Client:
         return cast(Synced, self._json("POST", "/v1/sync", _given(peer=peer), Repeat.HERE))
 
     def reading(self, part: str, *, basis: str | None = None, wait_ms: int = 0, laws: int | None = None) -> Reading:
-        """It warns if the part is stale at this tablet, or the node holds a recall that will make its status worse."""
+        """It warns if the part is stale at this tablet, or is owed a void or a hold that makes it worse."""
         asked = _given(part=part, basis=basis, wait_ms=wait_ms, laws=laws)
         reply = self._failover.run(Repeat.ANYWHERE, lambda node: node.call("POST", "/v1/reading", _encoded(asked)))
         if reply.headers["Twinlaw-Recalled"]:
-            warnings.warn(f"a recall covers part {part!r}, and its reading does not show that yet", stacklevel=2)
+            cause = f"a recall covers part {part!r}, or the part rests on a file's value that may be a struck one again"
+            warnings.warn(f"{cause}, and its reading does not show that yet", stacklevel=2)
         if reply.headers["Twinlaw-Stale"]:
             warnings.warn(f"part {part!r} is stale at this tablet: follow it, and sync with a plant", stacklevel=2)
         return cast(Reading, json.loads(reply.body))
@@ -244,9 +245,14 @@ class Client:
         basis: str | None = None,
         frontier: Mapping[str, Any] | None = None,
         photos: bool = False,
+        as_held: bool = False,
     ) -> None:
-        """Saves a part's history for an auditor, whole or not at all. `twinlaw replay` checks the file."""
-        self._save("/v1/export", _given(part=part, basis=basis, frontier=frontier, photos=photos), Path(output))
+        """Saves a part's history for an auditor, whole or not at all. `twinlaw replay` checks the file.
+
+        `as_held` does without any void or hold that the part is owed, so the file may read better than the part is.
+        """
+        asked = _given(part=part, basis=basis, frontier=frontier, photos=photos, as_held=as_held or None)
+        self._save("/v1/export", asked, Path(output))
 
     def recall(self, gauge: str, *, key: str, by: str, text: str, since: str | None = None) -> OrderAnswer:
         """Voids a gauge's values on every part, also later ones. `recalls` tells when those held now are done.

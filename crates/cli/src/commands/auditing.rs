@@ -2,11 +2,11 @@
 
 use super::reading::PartAt;
 use super::{No, Target};
-use crate::client::{Answer, Problem};
+use crate::client::Problem;
 use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use serde_json::{Value, json};
+use serde_json::json;
 use std::io::Read;
 use std::mem::ManuallyDrop;
 use std::path::{Path, PathBuf};
@@ -28,13 +28,21 @@ pub struct Export {
     /// Include the attachments' bytes, as far as the node holds them
     #[arg(long)]
     photos: bool,
+    /// Do without any void or hold that the part is owed. The export may then read better than the part is
+    #[arg(long)]
+    as_held: bool,
 }
 
 impl Export {
     pub fn run(self) -> Result<()> {
         let staleness = self.at.staleness()?;
         self.at.warn_of_recalls();
-        let answer = progress::here(|_| self.at.post("/v1/export", json!({ "photos": self.photos })))?;
+        let mut asked = json!({ "photos": self.photos });
+        // A node of an earlier release refuses the field.
+        if self.as_held {
+            asked["as_held"] = true.into();
+        }
+        let answer = progress::here(|_| self.at.post("/v1/export", asked))?;
         self.at.target.format.save(&self.output, answer)?;
         output::warn(staleness);
         Ok(())
@@ -142,20 +150,18 @@ fn compare(first: &Dossier, other: &Path) -> Result<()> {
     Ok(())
 }
 
-/// A node's own export, checked as any other.
-fn dossier_in(answer: Result<Answer>) -> Result<Dossier> {
-    Dossier::open(read_whole(answer?.reader())?, None).context("the node's history of this part is not sound")
-}
-
-/// An export that nobody keeps. If the node cannot write what the part is owed, the history that it holds will do.
-fn dossier_to_explain(mut asked: Value, export: impl Fn(Value) -> Result<Answer>) -> Result<Dossier> {
-    dossier_in(match export(asked.clone()) {
+/// A node's own export, checked as any other. If the node cannot write what the part is owed, the history that it holds will do,
+/// with a warning.
+fn dossier_to_explain(at: &PartAt) -> Result<Dossier> {
+    let answer = match at.post("/v1/export", json!({})) {
         Err(error) if error.downcast_ref().is_some_and(|problem: &Problem| problem.code == "deferred") => {
-            asked["as_held"] = true.into();
-            export(asked)
+            let answer = at.post("/v1/export", json!({ "as_held": true })).map_err(|_| error)?;
+            at.warn_that_it_is_worse();
+            answer
         }
-        answer => answer,
-    })
+        answer => answer?,
+    };
+    Dossier::open(read_whole(answer.reader())?, None).context("the node's history of this part is not sound")
 }
 
 /// Say why a part has its status, and what the plant knew at its release
@@ -170,7 +176,7 @@ impl Why {
     pub fn run(self) -> Result<()> {
         let staleness = self.at.staleness()?;
         self.at.warn_of_recalls();
-        let dossier = progress::here(|_| dossier_to_explain(json!({}), |asked| self.at.post("/v1/export", asked)))?;
+        let dossier = progress::here(|_| dossier_to_explain(&self.at))?;
         output::lines(dossier.as_exported().why().lines())?;
         output::warn(staleness);
         Ok(())
@@ -193,9 +199,12 @@ pub struct Diff {
 
 impl Diff {
     pub fn run(self) -> Result<()> {
-        let (node, asked) = (self.target.connect()?, json!({ "part": self.part }));
-        let dossier = progress::here(|_| dossier_to_explain(asked, |asked| node.post_json("/v1/export", &asked)))?;
+        let at = PartAt::latest(self.target, self.part.clone());
+        let staleness = if self.second.is_none() { at.staleness()? } else { Vec::new() };
+        let dossier = progress::here(|_| dossier_to_explain(&at))?;
         let [first, second] = [Some(&self.first), self.second.as_ref()].map(|basis| dossier.view(&self.part, basis));
-        output::lines(second?.difference_from(&first?).lines())
+        output::lines(second?.difference_from(&first?).lines())?;
+        output::warn(staleness);
+        Ok(())
     }
 }

@@ -31,12 +31,16 @@ pub struct PartAt {
     /// As it stood at this frontier, which `twinlaw frontier` wrote
     #[arg(long, value_name = "FILE", conflicts_with = "basis")]
     frontier: Option<PathBuf>,
-    /// An answer has said that a recall will make it worse.
+    /// An answer has said that a recall or a struck value will make it worse.
     #[arg(skip)]
     is_recalled: AtomicBool,
 }
 
 impl PartAt {
+    pub fn latest(target: Target, part: String) -> PartAt {
+        PartAt { target, part, basis: None, frontier: None, is_recalled: AtomicBool::default() }
+    }
+
     /// The reading, and for an assembly the deep reading that it is from. Otherwise that is null.
     fn read_with_components(&self, laws: Option<Laws>) -> Result<(Value, Value)> {
         let read =
@@ -85,12 +89,18 @@ impl PartAt {
         // `--json` prints the bytes that any other client gets.
         let request = if self.target.format.json { request } else { request.header("Twinlaw-Findings", "all") };
         let answer = self.target.format.checked(node.run(request, asked.to_string()))?;
-        if answer.headers.contains_key("twinlaw-recalled") && !self.is_recalled.swap(true, Relaxed) {
-            let warning =
-                "a recall covers this part or a component, and is not yet in its history: it is worse than shown";
-            output::warn([warning]);
+        if answer.headers.contains_key("twinlaw-recalled") {
+            self.warn_that_it_is_worse();
         }
         Ok(answer)
+    }
+
+    /// Only the first call prints.
+    pub fn warn_that_it_is_worse(&self) {
+        output::warn((!self.is_recalled.swap(true, Relaxed)).then_some(
+            "a recall covers this part or a component, or one of them rests on a file's value that may be a struck one again. \
+             The void or hold for that is not yet in the history, so the part is worse than shown",
+        ));
     }
 }
 
@@ -336,7 +346,7 @@ impl Form3 {
         let mut status = grounds::status(&reading, &deep, &components);
         // The form travels without the command's warnings.
         if self.at.is_recalled.load(Relaxed) {
-            status += ", BUT RECALLED";
+            status += ", BUT RECALLED OR IN QUESTION";
         } else if !staleness.is_empty() && reading["status"] == "released" {
             status += ", BUT STALE AT THIS TABLET";
         }

@@ -41,10 +41,10 @@ impl Destination {
         let set_of = |names: &Value| BTreeSet::from_iter(items(names).iter().map(words));
         let (followed, unsynced) = (set_of(&list["parts"]), set_of(&list["unsynced"]));
         let mut stale = items(&answer["parts"]).iter().filter(|it| it["stale"] == true).map(|it| words(&it["part"]));
-        // Only a recall makes a part stale that is followed and synced.
+        // Only a void or a hold that it is owed makes a part stale that is followed and synced.
         let recalled = stale.find(|it| (!list["parts"].is_array() || followed.contains(it)) && !unsynced.contains(it));
         output::warn(recalled.map(|first| {
-            format!("a recall covers some of these parts, such as {first:?}, and is not yet in their history: they are worse than listed")
+            format!("some of these parts, such as {first:?}, are owed a void or a hold for a recall or a struck value: they are worse than listed")
         }));
         // A tablet lists no recalls.
         let recalls = self.target.connect()?.get("/v1/recalls").and_then(|answer| answer.json()).unwrap_or_default();

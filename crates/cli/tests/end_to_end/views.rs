@@ -288,6 +288,51 @@ fn a_crack_shows_in_every_view_of_the_assemblies_above_it() {
         let shown = site.run(&format!("{command} --data lyon")).ok();
         assert!(shown.contains(says), "{command}: {shown}");
     }
+    site.run("export --data lyon engine --output engine.export").ok();
+    let remarks = site.run("replay engine.export").stderr;
+    assert!(remarks.contains("Its component \"vane\" has an open finding."), "{remarks}");
+    site.run("follow --data bay vane").ok();
+    tablet.sync(&plant).json();
+    says(&site, "work --data bay vane", &["escape, with an open finding"]);
     let deep = plant.get("/v1/reading?part=engine&deep=true&laws=5").json();
     assert_eq!(deep["parts"]["vane"].get("open_finding"), None, "a reading keeps the bytes that it had");
+}
+
+#[test]
+fn no_view_at_a_tablet_lets_a_reloaded_value_end_an_escape_in_silence() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    let load = |sheet: &str, option: &str| {
+        site.write("a.csv", sheet);
+        site.run(&format!("record --data bay a.csv {option}")).ok();
+    };
+    let sheet = |order: u8| format!("Work Order: W-{order}\nSerial,Char,Value\nP,bore,10.01\n");
+    let line = json!({ "characteristic": "bore", "lower": "9", "upper": "11" });
+    plant.accept("plan", json!({ "kind": "revise", "part": "P", "revision": "A", "characteristics": [line] }));
+    site.run("follow --data bay P").ok();
+    tablet.sync(&plant).json();
+    load(&sheet(71), "");
+    tablet.sync(&plant).json();
+    plant.accept("release", release("P"));
+    let basis = plant.reading("P")["basis"].as_str().unwrap().to_owned();
+    let trail = plant.get("/v1/trail?part=P");
+    let mut entries = trail.text().lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let value = entries.find(|entry| entry["kind"] == "measure").unwrap();
+    plant.accept("void", json!({ "kind": "void", "part": "P", "measurements": [value["id"]], "text": "bad setup" }));
+    tablet.sync(&plant).json();
+    let views = ["read P", "form3 P", "parts", "why P", &format!("diff P {basis}")];
+    let warned = || views.map(|view| site.run(&format!("{view} --data bay")).stderr.matches("worse than").count());
+    let is_stale = || tablet.get("/v1/work").json()["parts"][0]["stale"] == true;
+
+    load(&sheet(17), "--replace");
+    assert!(is_stale());
+    assert_eq!((&tablet.reading("P")["status"], warned()), (&json!("released"), [1; 5]));
+    let export = format!("export --data bay P --basis {basis} --output P.export");
+    site.run(&export).fails(&["--as-held"]);
+    site.run(&format!("{export} --as-held")).ok();
+
+    // The retest is still in the tablet's journal when the first view looks.
+    load("Serial,Char,Value\nP,bore,10.02\n", "--again");
+    assert!(!is_stale());
+    assert_eq!((&tablet.reading("P")["status"], warned()), (&json!("released"), [0; 5]));
 }

@@ -839,11 +839,14 @@ test("a part is not green at a node that holds its recall, although no plant has
   await tablet.sync(lyon, "bar");
   await tablet.record("bar", [{ kind: "note", text: "stamp", fields: { melt: "M-1" } }]);
   const use = async (/** @type {Page} */ page) => {
-    await hasStatus(page, "released, as last known: now recalled");
+    await hasStatus(page, "released, as last known: now recalled or in question");
     await page.getByText("A recall covers this part").waitFor();
     assert.equal(await card(page, "Part").locator(".pill.good").count(), 0);
     await page.goto(tablet.url + findLink("bar"));
-    await page.getByRole("link", { name: "bar released, as last known: now recalled" }).locator(".pill.warn").waitFor();
+    await page
+      .getByRole("link", { name: "bar released, as last known: now recalled or in question" })
+      .locator(".pill.warn")
+      .waitFor();
   };
   await visit(partLink("bar"), use, tablet, tablet.token);
 });

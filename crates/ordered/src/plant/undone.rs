@@ -8,6 +8,7 @@ use twinlaw_history::entry::{Action, Suspect, effect_id};
 use twinlaw_laws::{RECALLS, State, Status};
 use twinlaw_replica::Result;
 use twinlaw_replica::read::no_such_part;
+use twinlaw_replica::recall::awaited::Awaited;
 
 impl Plant {
     /// A sentence for each of these steps that is a release, a hold, a recall or its end, and that does not hold now.
@@ -41,16 +42,12 @@ impl Plant {
     fn why_unreleased(&self, part: &str, deferred: &Deferred) -> Result<Option<String>> {
         self.refuse_doubtful_answer()?;
         // Voids, holds and deferred history may be written at any time, so they are looked for before each read.
-        let (is_recalled, mut unread) = (self.find_awaited(part, true)?, BTreeSet::new());
-        let mut to_be_held = None;
+        let (awaited, mut unread) = (self.find_awaited(part, true)?, BTreeSet::new());
         let deep = twinlaw_laws::deep(part, |name| {
             let suffixes = deferred.touching(name);
             let state = self.reader().state(name, None, |state, _| state.clone())?;
             let is_cleared = |suffix| state.as_ref().is_some_and(|state| state.has_cleared(&name_of(suffix)));
             unread.extend((!suffixes.iter().all(|it| is_cleared(it))).then(|| name.to_owned()));
-            if state.as_ref().map_or(Ok(false), |state| self.awaits_a_struck_hold(name, state))? {
-                to_be_held = Some(name.to_owned());
-            }
             Result::<_>::Ok(state)
         })?;
         let own = deep.parts.get(part).copied().flatten().ok_or_else(|| no_such_part(part))?;
@@ -58,9 +55,9 @@ impl Plant {
             Some(format!("part {part:?} now reads {}", own.name()))
         } else if deep.status < own {
             Some(format!("a component of part {part:?} now reads {}", deep.status.name()))
-        } else if is_recalled {
+        } else if let Some(Awaited::Recall) = awaited {
             Some(format!("a recall now covers part {part:?}"))
-        } else if let Some(name) = to_be_held {
+        } else if let Some(Awaited::StruckHold(name)) = awaited {
             Some(format!("part {name:?} now rests on a value from a file that may be a struck one again"))
         } else {
             unread.first().map(|name| format!("this plant holds history of part {name:?} that it cannot read yet"))

@@ -1,9 +1,19 @@
-//! Recalls that a node holds, and that a part's lane does not have yet. A reading goes by the lane alone, so views say this beside it.
+//! The voids and holds that a node knows a part to be owed, for a recall or a struck value. A reading goes by the lane alone, so views
+//! say this beside it.
 
+use super::has_a_hold;
+use crate::read::Reader;
 use crate::{Replica, Result};
 use std::collections::BTreeSet;
 use twinlaw_history::entry::{PlainField, Time};
 use twinlaw_laws::{RECALLS, State, Status};
+
+/// Why a part is worse than its reading.
+pub enum Awaited {
+    Recall,
+    /// The named part reads `released`, and is owed the hold for struck values.
+    StruckHold(String),
+}
 
 /// A part's state with the holds and voids that it is owed for these recalls. None if it is owed nothing.
 pub fn once_recalled(recalls: &State, part: &str, state: &State) -> Option<State> {
@@ -23,7 +33,7 @@ impl Replica {
     /// of its components. Ask before reading the part, since they may be written at any time. A lane that cannot be read without a
     /// fetch is passed over, so ask again whenever that read is tried again.
     pub fn awaits_a_recall(&self, part: &str, deep: bool) -> bool {
-        twinlaw_archive::noting(|| self.find_awaited(part, deep)).0.unwrap_or(false)
+        twinlaw_archive::noting(|| self.find_awaited(part, deep)).0.is_ok_and(|it| it.is_some())
     }
 
     /// The same, for a list of parts. A plant's lists say instead that a recall is not yet applied.
@@ -57,22 +67,51 @@ impl Replica {
         Ok(parts.iter().filter(look).cloned().collect())
     }
 
-    pub fn find_awaited(&self, part: &str, deep: bool) -> Result<bool> {
+    pub fn find_awaited(&self, part: &str, deep: bool) -> Result<Option<Awaited>> {
         let mut reader = self.reader();
-        let Some(recalls) = reader.state(RECALLS, None, |state, _| state.clone())? else { return Ok(false) };
+        let recalls = reader.state(RECALLS, None, |state, _| state.clone())?;
         reader.passing = self.is_tablet();
         let (mut waiting, mut met) = (vec![part.to_owned()], BTreeSet::new());
         while let Some(part) = waiting.pop() {
             let look = |state: &State, _: &_| {
-                let is_worse = once_recalled(&recalls, &part, state).is_some_and(|then| is_worse(&then, state));
-                (is_worse, Vec::from_iter(state.components().take_while(|_| deep).map(str::to_owned)))
+                let recalled = recalls.as_ref().and_then(|recalls| once_recalled(recalls, &part, state));
+                let then = recalled.as_ref().unwrap_or(state);
+                let may_be_held = then.may_be_owed_for_struck_values() && then.status() == Status::Released;
+                Look {
+                    is_worse: recalled.as_ref().is_some_and(|then| is_worse(then, state)),
+                    is_owed_a_void: recalled.is_some(),
+                    may_be_held: may_be_held.then(|| then.clone()),
+                    components: state.components().take_while(|_| deep).map(str::to_owned).collect(),
+                }
             };
-            let (is_worse, components) = reader.state(&part, None, look).ok().flatten().unwrap_or_default();
-            if is_worse {
-                return Ok(true);
+            let look = reader.state(&part, None, look).ok().flatten().unwrap_or_default();
+            if look.is_worse {
+                return Ok(Some(Awaited::Recall));
             }
-            waiting.extend(components.into_iter().filter(|it| met.insert(it.clone())));
+            if look.awaits_a_struck_hold(&reader, &part)? {
+                return Ok(Some(Awaited::StruckHold(part)));
+            }
+            waiting.extend(look.components.into_iter().filter(|it| met.insert(it.clone())));
         }
-        Ok(false)
+        Ok(None)
+    }
+}
+
+/// What one part's state says, with the steps that recalls owe it.
+#[derive(Default)]
+struct Look {
+    is_worse: bool,
+    is_owed_a_void: bool,
+    /// The state, if it is released and only its lane's runs can tell whether it is owed the hold for struck values.
+    may_be_held: Option<State>,
+    components: Vec<String>,
+}
+
+impl Look {
+    fn awaits_a_struck_hold(&self, reader: &Reader<'_>, part: &str) -> Result<bool> {
+        let Some(state) = &self.may_be_held else { return Ok(false) };
+        let is_due = self.is_owed_a_void
+            || reader.replica.moment_of(reader.snapshot.clone()).has_changed_since_the_upgrade(part, false)?;
+        Ok(is_due && has_a_hold(&state.steps_for_struck_values(&reader.lane(part, None)?)))
     }
 }

@@ -4,10 +4,10 @@
 //! its status. The marks are saved with the catalogue, and a plant that starts looks at each marked part again.
 
 use super::Moment;
+use super::Void;
 use super::archived::UNFOLDED;
 use super::layers::Clue;
 use super::row::{MAY_BE_OWED, Row};
-use super::{Void, has_a_hold};
 use crate::{At, Replica, Result};
 use std::collections::BTreeMap;
 use twinlaw_history::Run;
@@ -62,15 +62,25 @@ impl Moment<'_> {
         Ok(steps.into_iter().map(|step| (part.to_owned(), step)).collect())
     }
 
-    /// Whether a part has a run since then that [may bear](may_bear) on it. One that `is_marked` has, if its runs have been dropped.
+    /// Whether a part has a run since then that [may bear](may_bear) on it. If all its runs since then have been dropped, any of them
+    /// counts, and one that `is_marked` had some. A tablet and an archive know of no upgrade, so there every part has changed.
     pub(super) fn has_changed_since_the_upgrade(&self, part: &str, is_marked: bool) -> Result<bool> {
-        let places = self.snapshot.lane(part, self.struck_since().max(self.snapshot.floor_position()))?;
+        let Some(since) = self.replica.watching_since(&self.snapshot) else { return Ok(true) };
+        let places = self.snapshot.lane(part, since.max(self.snapshot.floor_position()))?;
         for place in places.rchunks(1) {
             if self.snapshot.load(part, place)?.iter().any(may_bear) {
                 return Ok(true);
             }
         }
-        Ok(places.is_empty() && is_marked)
+        Ok(places.is_empty() && (is_marked || self.is_catalogued_since(part, since)?))
+    }
+
+    fn is_catalogued_since(&self, part: &str, since: LogPosition) -> Result<bool> {
+        let rows = self.replica.mending_catalogue(|| {
+            let layers = self.replica.catalogue.lock().layers.clone();
+            layers.rows(&[part.to_owned()])
+        })?;
+        Ok(rows.iter().flatten().any(|row| row.last >= since.0))
     }
 
     pub(super) fn rests_on_values_in_question(&self, part: &str) -> Result<bool> {
@@ -97,14 +107,6 @@ impl Replica {
         }
         before_loading()?;
         self.with_passing_lane(part, snapshot, |it| Ok(state.steps_for_struck_values(it.all.lane())))
-    }
-
-    /// Whether a part that reads `released` in this state is about to be held for its struck values.
-    pub fn awaits_a_struck_hold(&self, part: &str, state: &State) -> Result<bool> {
-        let snapshot = self.store().snapshot();
-        Ok(state.status() == Status::Released
-            && has_a_hold(&self.steps_for_struck_values(&snapshot, (part, state), || Ok(()))?)
-            && self.moment_of(snapshot).has_changed_since_the_upgrade(part, false)?)
     }
 
     /// Comes before a plant admits anything. The parts that were released until its first call are listed, and are not held.

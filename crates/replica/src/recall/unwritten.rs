@@ -25,8 +25,8 @@ impl From<Unwritten> for Error {
     fn from(Unwritten { part, .. }: Unwritten) -> Error {
         let detail = format!(
             "part {part:?} is owed a void or a hold for a recall, a revocation or a struck value, and its export would read \
-             better without that. A running plant writes it: export at a plant, or after a sync with one. If only an \
-             archive is left, give `archive export` the option --as-held"
+             better without that. A running plant writes it: export at a plant, or follow the part here and sync with one. \
+             To export the history without that, give --as-held, or as_held over HTTP"
         );
         Error::new(Code::Deferred, detail)
     }

@@ -188,7 +188,9 @@ fn a_revoked_writers_runs_are_exported_with_or_without_their_own_proofs() {
     for replica in [&site.plant, &site.tablet] {
         site.revoke(&site.plant, replica);
     }
-    let summary = replayed(&site.plant, request("A", At::Latest)).as_exported().summary();
+    // The part is owed steps for the revocation, which nothing writes here.
+    let as_held = ExportRequest { as_held: true, ..request("A", At::Latest) };
+    let summary = replayed(&site.plant, as_held).as_exported().summary();
     assert!(summary.contains("The exporter has been revoked") && summary.contains("4 entries in part \"A\", by north"));
     assert!(replayed(&site.tablet, request("A", At::Latest)).as_exported().summary().contains("4 entries in part"));
 }

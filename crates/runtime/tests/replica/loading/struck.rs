@@ -197,6 +197,33 @@ fn a_finalised_fleets_tablet_leaves_a_mended_label_to_the_plant() {
 }
 
 #[test]
+fn no_version_of_a_sheet_brings_back_its_voided_first_row() {
+    let dated = |day: u8| format!("Inspection Date: 2026-03-0{day}\n{SHEET}");
+    let sheet = |order: u8, head: &str, rows: &str| format!("Work Order: W-{order}\n{}", text(head, rows));
+    let timed = |order, value: &str| sheet(order, TIMED_VALUES, &format!("P,C1,{value},2026-03-02 07:00:05"));
+    let sampled = |order, rows| sheet(order, "Serial,Char,Sample,Value,Timestamp\n", rows);
+    let equal = ["P,C1,1,10.01,2026-03-02 07:00:05", "P,C1,2,10.01,2026-03-02 07:05:05"];
+    let both = equal.join(";");
+    for (first, second, mode) in [
+        (dated(1), dated(2) + "Q,C1,10.02\n", Mode::OnlyNew),
+        (timed(71, "10.01"), timed(17, "10.01"), Mode::Replace),
+        (timed(71, "10.0123"), timed(71, "10.012"), Mode::Replace),
+        (sheet(71, VALUES, "P,C1,10.01;P,C1,10.02"), sheet(17, VALUES, "P,C1,10.02"), Mode::Replace),
+        (sampled(71, &both), sampled(17, equal[0]), Mode::Replace),
+        (sampled(71, &both), sampled(17, equal[1]), Mode::Replace),
+    ] {
+        for holds_the_void in [true, false] {
+            let shop = Shop::with_sheet(&first);
+            shop.finalise();
+            shop.site.accept(&shop.plant, &[shop.void_of(0)]);
+            holds_the_void.then(|| shop.sync());
+            shop.load_with("a.csv", &second, mode);
+            assert_ne!(shop.order(release("P")), "accepted", "{holds_the_void} {second}");
+        }
+    }
+}
+
+#[test]
 fn a_corrected_file_that_drops_a_voided_sample_does_not_end_the_need_for_it() {
     let head = "Serial,Char,Sample,Value\n";
     let shop = Shop::with_sheet(&text(head, "P,C1,left,10.01;P,C1,right,10.02"));
@@ -274,6 +301,7 @@ fn an_export_and_a_repeated_release_do_not_wait_for_the_sweep() {
     shop.deliver(SHEET, Mode::Plain);
     let undone = while_running(shop.site.copy(&shop.plant), |runtime| runtime.undone(&order, 0..1)).unwrap();
     assert!(undone.concat().contains("may be a struck one"), "{undone:?}");
+    assert!(shop.plant.awaits_a_recall("P", false));
     assert_eq!(exported(&shop.plant, "P"), "deferred");
     assert_eq!(exported_while_running(shop.plant, "P"), "escape");
 }
@@ -289,6 +317,7 @@ fn a_part_that_was_released_before_the_upgrade_is_held_only_once_it_is_measured_
     let listed = shop.plant.parts(&Filter { in_question: true, ..Filter::default() }, None, 10).unwrap().parts;
     assert_eq!(Vec::from_iter(listed.iter().map(|it| &*it.part)), ["P"]);
     assert_eq!(exported(&shop.plant, "P"), "released");
+    assert!(!shop.plant.awaits_a_recall("P", false));
     shop.accept(install("P", "E"));
     shop.record(measure("E", "1.5"));
     assert_eq!((shop.order(release("E")), status(&shop.plant)), ("component-not-released", json!("escape")));
