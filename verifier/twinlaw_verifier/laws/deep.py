@@ -10,7 +10,7 @@ from .states import WORST_FIRST, State, state_at
 
 
 def states_within(export: Export, top: State) -> dict[str, State]:
-    """The assembly and its components, by name. Each component is read at all that the exporter held of it."""
+    """The assembly, and each component as read at all that the exporter held of it."""
     states = {top.part: top}
 
     def components(part: str) -> set[str]:
