@@ -132,7 +132,7 @@ impl Share {
             loop {
                 sleep(WATCH_PERIOD).await;
                 self.nodes.check_alive()?;
-                self.blocking(|share| share.journal.save()).await?;
+                self.blocking(Share::save_journal).await?;
             }
         };
         let outcome = tokio::select! {
@@ -140,9 +140,17 @@ impl Share {
             outcome = watch => outcome,
             outcome = stop_signal() => outcome.and_then(|()| Err(Interrupted.into())),
         };
-        self.journal.save()?;
+        self.save_journal()?;
         // A node's death explains whatever error it caused.
         self.nodes.check_alive().and(outcome)
+    }
+
+    /// A plant may fill the disk that the journal shares. A run that is being played must then still end, and report.
+    fn save_journal(&self) -> Result<()> {
+        self.journal.save().or_else(|error| {
+            self.say(format_args!("{error:#}"));
+            self.start_unix_ms().map(drop).ok_or(error)
+        })
     }
 
     /// Makes keys and the earlier history, starts the nodes, and has tablets record their first shift offline.

@@ -11,8 +11,8 @@ use super::{Record, line};
 
 pub struct Journal {
     records: Mutex<Vec<Record>>,
-    /// The file, and how many of the records it holds.
-    saved: Mutex<(File, usize)>,
+    /// The file, and how many of the records it holds. `None` once a write has failed.
+    saved: Mutex<Option<(File, usize)>>,
 }
 
 impl Journal {
@@ -29,7 +29,7 @@ impl Journal {
                 whole_bytes += line.len() as u64;
             }
             file.set_len(whole_bytes)?;
-            Ok(Journal { saved: Mutex::new((file, records.len())), records: Mutex::new(records) })
+            Ok(Journal { saved: Mutex::new(Some((file, records.len()))), records: Mutex::new(records) })
         };
         open().with_context(|| format!("cannot open {}", path.display()))
     }
@@ -39,15 +39,17 @@ impl Journal {
         self.records.lock().push(record);
     }
 
-    /// Makes every record so far durable.
+    /// Makes every record so far durable. After one failure it saves nothing more, so the file stays what a power loss
+    /// at that moment would have left. The records in memory stay whole.
     pub fn save(&self) -> Result<()> {
-        let (file, saved) = &mut *self.saved.lock();
-        let fresh = self.records.lock()[*saved..].to_vec();
+        let mut state = self.saved.lock();
+        let Some((mut file, saved)) = state.take() else { return Ok(()) };
+        let fresh = self.records.lock()[saved..].to_vec();
         if !fresh.is_empty() {
             let bytes: Vec<u8> = fresh.iter().flat_map(line).collect();
             file.write_all(&bytes).and_then(|()| file.sync_data()).context("cannot save the run's journal")?;
-            *saved += fresh.len();
         }
+        *state = Some((file, saved + fresh.len()));
         Ok(())
     }
 
@@ -66,6 +68,18 @@ impl Journal {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_journal_that_cannot_be_written_fails_once_and_keeps_its_records() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read_only = File::open(file.path()).unwrap();
+        let journal = Journal { records: Mutex::default(), saved: Mutex::new(Some((read_only, 0))) };
+        let failures = [(); 2].map(|()| {
+            journal.add(Record::Finished { host: "a".into() });
+            journal.save().is_err()
+        });
+        assert_eq!((failures, journal.visit_from(0, |_| {})), ([true, false], 2));
+    }
 
     #[test]
     fn saved_records_outlive_a_torn_tail() {
