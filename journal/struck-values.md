@@ -92,7 +92,8 @@ looks at it again after each change and each start. This benchmark has no warmin
 
 ## What a second model found
 
-It played such histories on three real plants, with splits, releases and a plant of `cb3e7c20`. No plant released a bad part, and none went on holding and lifting.
+It played such histories on three real plants, with splits, releases and a plant of `cb3e7c20`. In about 250 of them, no plant released a bad part.
+Seven runs were watched afterwards, and six stayed still. In one of a mixed fleet, the history changed 5 to 10 s after the last step. That was not traced, and did not recur with those seeds.
 
 But only a release and an export looked for the hold that a part is owed. An offline tablet that loaded a voided row with `--replace` turned its own `escape` into a plain
 `released`, in `read`, `why`, `diff`, `work` and `parts`, until its next sync. The check that marks a reading ahead of a recall now covers that hold too. A tablet cannot tell which parts
