@@ -193,7 +193,8 @@ For a first look, read these in order:
 - [Rows that are read in two ways](rows-read-in-two-ways.md)
 - [Stand-ins for a refused file](stand-ins.md)
 - [What a tablet cannot know](what-a-tablet-cannot-know.md)
-- [Seeds that still fail](seeds-that-still-fail.md)
+- [Seeds that failed](seeds-that-still-fail.md)
+- [Seven seeds of `cb3e7c20`, and a second reading of the checkers](seven-seeds.md)
 - [Checks that can fail](checks-that-can-fail.md)
 - [What the fixes of laws 5 cost](cost-of-the-fixes.md)
 

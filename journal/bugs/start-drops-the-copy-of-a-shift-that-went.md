@@ -6,8 +6,8 @@
 
 **Cause.** The tablet had let go of its early shifts, and then imported a plant's file, which put copies of them on its shelf. A start offers the log each of the tablet's own shelved shifts, and removes those that the log knows (`Rescue::settle`). The log knows the last shift that went by its id, though it no longer has the pack. The earlier ones stay on the shelf.
 
-**Fix.** None was tried. The copy is a spare one: a tablet lets go only of what plants have assured it of. It would be the last only if every plant then lost that shift.
+**Fix.** A start keeps a shelved shift that the log has let go of, like the earlier ones. The copy is a spare one, and would be the last only if every plant then lost that shift.
 
-**Test.** `a_start_keeps_an_imported_copy_of_the_last_shift_that_went` in the simulator, which is marked as expected to fail.
+**Test.** `a_start_keeps_an_imported_copy_of_the_last_shift_that_went` in the simulator.
 
 **Cost.** None.

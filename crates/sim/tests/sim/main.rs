@@ -23,7 +23,6 @@ mod in_touch;
 mod keepers;
 mod leaving;
 mod lines;
-mod open_seeds;
 mod overlapping;
 mod overload;
 mod reach;
