@@ -37,3 +37,9 @@ Two first guesses were wrong or too small:
 - A test of plants that have forgotten another passed only because its restored plants no longer counted. It now founds the fleet first.
 - No seed was ever finalised. A third now start so, and others are finalised midway. P2 compares readings under each number of the laws.
 - No checker knows the hold for struck values, or calls `revoke`'s census. Those rules have tests of their own.
+
+## The sweep
+
+Just after the new founding, 20 of 150 seeds of `clones` failed. In the twelve that were traced, an order or a carrier had been sent to a process that does not count.
+With the changes above, none of 1,110 new seeds from 730000000 failed. They were 360 plain ones, 45 each of `eras` and `sites`, 30 of `beats`, and 90 of each other theme.
+That is too few to meet a fault as rare as these seven, which came once in about 400 themed seeds.
