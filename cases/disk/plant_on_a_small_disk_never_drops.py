@@ -16,6 +16,7 @@ with twin.fleet() as fleet, small_node(fleet, "plant", "48m") as plant:
     for archive in fleet.root / "near", fleet.root / "far":
         archive.mkdir()
         options += ["--archive", str(archive)]
+    plant.founds = True
     plant.start(options=options)
     tablet = fleet.tablet()
     for shift in range(60):

@@ -33,6 +33,7 @@ with twin.fleet() as fleet:
         shutil.rmtree(node.data)
         twin.cli("restore", f"{node.data}.backup", "--data", node.data)
     start_all(plants, plants)
+    plant.found(force=True)
     tablet.record([twin.measure("NEW", "C1", "10")])
     tablet.sync(carrier)
     given(within(120, lambda: sync_both() and all(it.trail("NEW") for it in plants), 0.5), "it was not adopted")

@@ -89,7 +89,12 @@ def faults(release: str) -> Iterator[str]:
         flags = [it["code"] for it in north.trail("old") if it["kind"] == "flag"]
         if flags != ["refused-value"] * (2 if refusal else 0) or north.reading("old")["open_findings"]:
             yield f"{release}: the old part has a finding, or the wrong flags: {flags}"
-        if north.reading("old")["entries"] != entries + len(flags) or north.reading("kept")["entries"] != len(taken):
+        # The sync has brought those values back, so the tablet has withdrawn each flag.
+        withdrawn = sorted(it["target"] for it in north.trail("old") if it["kind"] == "correct")
+        if withdrawn != sorted(it["id"] for it in north.trail("old") if it["kind"] == "flag"):
+            yield f"{release}: the flags were not each withdrawn once"
+        expected = entries + len(flags) + len(withdrawn), len(taken)
+        if (north.reading("old")["entries"], north.reading("kept")["entries"]) != expected:
             yield f"{release}: a patch is lost or counts twice"
         if any(tablet.reading_bytes(part) != north.reading_bytes(part) for part in ["old", "kept"]):
             yield f"{release}: the tablet does not read as the plant does"
