@@ -38,6 +38,7 @@ with _starts.fleet() as fleet:
         first.start(second)
     twin.converge(plants)
     first.found(force=True)
+    given(within(20, lambda: not second.status()["counting_problem"]), "the restored plant has no seat")
     second.kill()
     second.start(first)
 
