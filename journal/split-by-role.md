@@ -34,7 +34,19 @@ shown, and has the journal. Those calls are a second trait, `Offline`, so that a
 The simulator prints every message, job and fault of a seed. A job's name in that trace has its module's path, so those paths were taken
 out before comparing. The first comparison forgot that, and all 40 seeds differed.
 
-RESULTS
+The trees just before and after the split then gave the same traces for 200 plain seeds, and for 59 of 60 seeds of the themes `eras`, `budgets`, `members` and `disks`.
+Seed 0 of `eras` differs in two lines. It flips a random bit at a node in a run that has restored plants, and hits another file. A plant's backup has
+one file fewer now, which is the likely reason. Every message of that seed is the same.
+
+The traces missed one thing that a scripted test found: the simulator may tell a plant to follow everything, which had been allowed and now panicked.
+The speed of imports and ticks was not compared by itself.
+
+| type | methods before | methods after |
+| --- | --- | --- |
+| `Replica` | 337 | 199 |
+| `Plant`, `Tablet` | | 59, 96 |
+| `Core` | 199 | 29 |
+| `PlantCore`, `TabletCore` | | 158, 11 |
 
 ## What did change
 
@@ -46,5 +58,7 @@ RESULTS
 
 - The design put `read/`, `replica/` and `export/` in the shared crate whole. Three files there were a tablet's or a plant's alone (loose heads, earlier lives
   and recent parts), and `undone` needs an order. They went to the roles.
+- I put the search for what a lane is owed into `ordered`. An export at a tablet then turned out to need it, so it went back to `replica`, and only the orders that write
+  those steps stayed.
 - The design expected two people to move the methods by hand. Most of that work was a rename. The compiler's errors then said which items had to become
   public, and a script applied them. So the split could be made beside the fixes of the same crate, and take each in as it landed.
