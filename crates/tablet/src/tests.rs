@@ -171,7 +171,7 @@ fn a_busy_listener_hears_that_a_part_was_let_go_of_which_the_app_had_only_read()
         Tablet { host, herald: Default::default(), current: Default::default() }
     };
     let north = start(1, Role::Plant, Config { site: Some("north".into()), ..Config::default() });
-    north.host.call(|open| Ok(twinlaw_runtime::wait(|reply| open.runtime.found(false, reply))?)).unwrap();
+    north.host.call(|open| twinlaw_runtime::wait(|reply| open.runtime.found(false, reply))).unwrap();
     let address = north.host.call(|open| Ok(open.listening_at.map(|it| it.to_string()))).unwrap();
     let peers = Vec::from_iter(address.clone());
     let _south = start(2, Role::Plant, Config { site: Some("south".into()), peers, ..Config::default() });
