@@ -184,6 +184,7 @@ For a first look, read these in order:
 - [The reference fleet after the redesigns](full-size-after-the-redesigns.md)
 - [The reference fleet with fewer messages](full-size-with-fewer-messages.md)
 - [The proof at full size](proof-at-full-size.md)
+- [Where the time goes at full size, and the working day](where-the-time-goes.md)
 - [The promises of eras, budgets and lots, checked from outside](promises-for-years.md)
 - [Why the promises end where they do](limits-of-the-promises.md)
 - [Files that are loaded again after a wipe](reloads.md)
