@@ -32,7 +32,11 @@ Each row is a test in the simulator, with only that part switched off and on.
 | --- | --- | --- |
 | One round for a tablet: requests for lanes, with ten syncs at once | 10 | 1 |
 | Kept checklists: a second stuck shift, with the archive away | The survey waits for the archive. | It needs no archive. |
+| Pins: bytes fetched in two waits of 35 s, which outlast the caches | 344, and not yet done | 307, as with no wait |
+| Passing a failed round on: requests for lanes, with five syncs and a full disk | 2 | 5 |
 | Ending a sync whose caller has gone | It runs to its end. | It ends within 0.3 s. |
+
+For the row on failed rounds, the return of a tablet's heads after a failure was off too. Either rule alone makes each link ask.
 
 On real processes, a tablet brought 60 shifts on 200 archived lanes. Its sync cost the plant 1.5 s of processor time before, and 17.8 s with 30 abandoned tries.
 With all parts together, those cost 0.5 s and 0.7 s. Each is one run of a debug build on a busy machine.

@@ -344,3 +344,22 @@ fn a_sync_whose_caller_has_gone_ends_and_leaves_its_causes_to_the_next() {
         fleet.assert_shift_is_read();
     }
 }
+
+#[test]
+fn a_sync_that_waited_for_a_round_which_failed_has_a_round_of_its_own() {
+    let wants = |syncs| {
+        let Fleet { mut world, south, tablet, .. } = with_orphans();
+        let mut file = Vec::new();
+        twinlaw_runtime::write_suffix(world.replica(tablet), &Contents::Everything, &mut file).unwrap();
+        assert_eq!(world.import(south, &file).unwrap_err().kind(), Code::Deferred);
+        world.set_distance(tablet, south, 100);
+        // No answer can be saved, though its link lasts.
+        world.disk(south).set_capacity(Some(0));
+        world.take_traffic();
+        for pending in Vec::from_iter((0..syncs).map(|_| world.begin_sync(tablet, south))) {
+            assert_eq!(world.wait(pending).unwrap_err().kind(), Code::Deferred);
+        }
+        world.take_traffic()[&tablet]["Want"]
+    };
+    assert_eq!(wants(5), wants(1) + 4);
+}

@@ -710,3 +710,22 @@ fn a_carrier_lets_go_of_a_shift_that_lies_many_eras_deep() {
     }
     assert_eq!(world.replica(carrier).store().shelf().list().len(), 0);
 }
+
+#[test]
+fn a_survey_that_waits_long_for_the_archive_fetches_no_block_that_it_had_at_hand() {
+    let asked_bytes = |delay_ms: u64| {
+        let mut aged = Aged::new(0);
+        let plant = aged.plants[0];
+        aged.restart();
+        // The blocks on the way to both parts are now at hand, for half a minute.
+        aged.world.order(plant, &order("anew", "revise", "other")).unwrap();
+        aged.plants.iter().for_each(|plant| aged.world.slow_archive(*plant, delay_ms));
+        let before_bytes = aged.asked_bytes(plant);
+        aged.defer(aged.tablet, &count("old"));
+        (0..10 + 2 * delay_ms / 1_000).for_each(|_| aged.trickle());
+        aged.asked_bytes(plant) - before_bytes
+    };
+    let quick_bytes = asked_bytes(0);
+    assert!(quick_bytes > 0);
+    assert_eq!(asked_bytes(35_000), quick_bytes);
+}
