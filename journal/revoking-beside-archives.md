@@ -41,9 +41,15 @@ false, since `cb3e7c20` reads a word of fixed layout. False makes that release r
 
 ## What is left, as a limit
 
-Every plant that knew of an era loses its disk, and starts again with no `--archive`. The fleet then has the same bytes as one that never had an archive and lost
-the same disks. The first must refuse, and the second must revoke. A refusal would not do, since nothing could end it: the second fleet has no archive to mount, and
-unlike a lost plant, a lost disk has no revocation that answers for it. Leaving out `--archive` is also how an operator gives an archive up.
+Every plant that knew of an era loses its disk, and starts again with no `--archive`. Two histories then give the plants the same bytes and options:
+
+1. The fleet had archives, and a tablet's shift is only there. `revoke` must refuse.
+2. The fleet never had an archive, and that shift was lost with the disks. `revoke` must pass.
+
+A refusal is possible: a plant could refuse whenever it has no archive and its fleet was once founded by force. The first draft of this page said that nothing could end that,
+which is wrong, since `--last-seal` and `--allow-stale` end each refusal. But the second fleet has no archive to mount, and unlike a lost plant, a lost disk has no revocation that
+answers for it. So that fleet would need one of those options for ever, and both also skip the census of its running plants. Only an operator's word that there is no archive
+could end the refusal for good. The first fleet's operator has given just that word, by leaving out `--archive` and running `found --force`, which is how an archive is given up.
 
 ## `--since`
 

@@ -284,16 +284,14 @@ impl Frontier {
         let status = self.target.format.checked(node.get("/v1/status"))?.json()?;
         let (status, unheard) = super::root::census(&node, status, None)?;
         let stale = super::root::why_stale(&status);
-        let mut text = self.target.format.checked(node.get("/v1/frontier"))?.text()?;
+        let text = self.target.format.checked(node.get("/v1/frontier"))?.text()?;
         let frontier: twinlaw_runtime::FrontierFile = serde_json::from_str(&text)?;
         output::warn(frontier.only.is_some().then_some(
             "this tablet withholds parts, so only those of its earlier work list can be read at this frontier. For the \
              others, name one after a sync that succeeds",
         ));
-        if stale.is_some() || !unheard.is_empty() {
-            let stale = stale.or(frontier.stale);
-            text = serde_json::to_string(&twinlaw_runtime::FrontierFile { stale, unheard, ..frontier })?;
-        }
+        let (stale, unheard) = (stale.or(frontier.stale), Some(unheard));
+        let text = serde_json::to_string(&twinlaw_runtime::FrontierFile { stale, unheard, ..frontier })?;
         output::save(&self.output, text.as_bytes())?;
         let described = |frontier: &Value| vec![format!("history hash {}", words(&frontier["history_hash"]))];
         self.target.format.print_saved(&self.output, &serde_json::from_str(&text)?, described)

@@ -155,6 +155,17 @@ fn a_tablets_trust_is_not_taken_from_a_node_that_may_lack_its_shifts() {
 }
 
 #[test]
+fn no_revocation_rests_on_a_frontier_that_had_no_census() {
+    let site = Site::new();
+    let (lyon, _lost) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]));
+    lyon.accept("k", revise("P"));
+    std::fs::write(site.path("of-the-api"), lyon.get("/v1/frontier").text()).unwrap();
+    let revoke = "revoke fleet --name bay-1 --frontier of-the-api --output decree";
+    site.run(revoke).fails(&["`twinlaw frontier`", "--allow-stale"]);
+    site.run(&format!("{revoke} --allow-stale")).ok();
+}
+
+#[test]
 fn a_plant_that_is_in_touch_takes_no_trust_away_until_it_holds_what_every_other_does() {
     let site = Site::new();
     let (lyon, lost) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]));

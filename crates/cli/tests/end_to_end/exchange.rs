@@ -62,7 +62,9 @@ fn a_suffix_travels_as_a_file() {
     assert_eq!(site.run("receive --data lyon shift --json").json()["outcome"], "known");
     assert_eq!(lyon.reading("P"), tablet.reading("P"));
 
-    assert_eq!(site.run("frontier --data island --output /dev/stdout").json(), island.get("/v1/frontier").json());
+    let mut after_census = island.get("/v1/frontier").json();
+    after_census["unheard"] = json!({});
+    assert_eq!(site.run("frontier --data island --output /dev/stdout").json(), after_census);
     let whole = site.run("send --data lyon --output all --json").json();
     site.run("receive --data island all").ok();
     lyon.accept("k", hold("P", "H-1"));

@@ -76,7 +76,7 @@ fn a_destroyed_site_loses_no_order_and_is_replaced_as_the_manual_says() {
     site.run("revoke fleet --name east-0 --data west-0").fails(&[
         "no --archive",
         "could have made eras",
-        "--allow-stale",
+        "revoke them with --allow-stale",
     ]);
     // Two plants could have made no era.
     for (name, option) in lost_names.into_iter().zip(["--allow-stale", "--allow-stale", "", ""]) {

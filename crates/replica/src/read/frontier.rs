@@ -38,8 +38,9 @@ pub struct FrontierFile {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stale: Option<String>,
     /// The plants that may have held more, with their names. A revocation of any other writer should not rest on it.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub unheard: BTreeMap<WriterId, String>,
+    /// None if no census came before it, and then no revocation should.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unheard: Option<BTreeMap<WriterId, String>>,
     /// If its tablet withheld parts, the only ones that can be read at it. Any other may lack half of an order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub only: Option<BTreeSet<String>>,
@@ -82,7 +83,7 @@ impl Replica {
             earlier,
             beyond_tips,
             stale,
-            unheard: BTreeMap::new(),
+            unheard: None,
             only,
         })
     }

@@ -240,7 +240,10 @@ impl Revoke {
                 ("that node", why_stale(&status).filter(|_| matters), unheard)
             }
             Holdings::Frontier(frontier) => {
-                ("the node that wrote that frontier", frontier.stale.clone(), frontier.unheard.clone())
+                let unasked =
+                    "may not have asked the other plants and the archives, as this release's `twinlaw frontier` does";
+                let stale = frontier.stale.clone().or_else(|| frontier.unheard.is_none().then(|| unasked.to_owned()));
+                ("the node that wrote that frontier", stale, frontier.unheard.clone().unwrap_or_default())
             }
             Holdings::Unknown => return Ok(()),
         };

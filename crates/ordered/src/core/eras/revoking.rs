@@ -56,7 +56,11 @@ impl PlantCore {
         lost.retain(|plant| *plant != me && !snapshot.is_revoked(*plant));
         (lost.len() >= ATTESTERS).then(|| {
             let names = BTreeSet::from_iter(lost.iter().map(|plant| self.plant_name(*plant)));
-            format!("{} are retired or out of reach, and could have made eras that it has not heard of", listed(&names))
+            format!(
+                "{} are retired or out of reach, and could have made eras that it has not heard of. If they had no archive and \
+                 are gone, revoke them with --allow-stale, which ends this for good",
+                listed(&names)
+            )
         })
     }
 
