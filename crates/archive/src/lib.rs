@@ -53,5 +53,6 @@ pub use manifest::{Manifest, Shape, Standing};
 pub use place::{Fault, Folder, LABEL, MemoryPlace, OBJECT_BYTES_MAX, Place, ReadOnly};
 pub use record::{Record, Search};
 pub use rows::{Heads, ItemAt, PackAt};
+pub use strays::StraySearch;
 pub use terms::{ANY_PART, Indexing, LineFields, Term, TermKind, field_terms, gauge_terms, note_terms};
 pub use write::EraWriter;

@@ -38,6 +38,48 @@ impl Watched {
     }
 }
 
+/// A search that is made in steps, and keeps its progress through failures.
+#[derive(Debug, Default)]
+pub struct StraySearch {
+    /// The ids of the certified manifests.
+    known: Option<BTreeSet<Hash>>,
+    folders_done: usize,
+    strays: Strays,
+}
+
+impl StraySearch {
+    /// Goes on until it has listed about so many objects. Once it has ended, it gives what [`Archive::stray_tips`] would.
+    pub fn go_on(
+        &mut self,
+        archive: &Archive,
+        (fleet, certified): (FleetId, &[EraId]),
+        objects_max: usize,
+    ) -> Result<Option<Vec<EraId>>> {
+        let known = match &self.known {
+            Some(known) => known,
+            None => self.known.insert(archive.manifests_up_to(certified)?),
+        };
+        let mut objects = 0;
+        for folder in folders().skip(self.folders_done) {
+            if objects >= objects_max {
+                return Ok(None);
+            }
+            let (strays, count) = archive.strays_in(&folder, fleet, known)?;
+            self.strays.extend(strays);
+            (self.folders_done, objects) = (self.folders_done + 1, objects + count);
+        }
+        Ok(Some(tips_of(&self.strays)))
+    }
+}
+
+/// Eras, each with the id of the manifest before.
+type Strays = BTreeMap<EraId, Option<Hash>>;
+
+fn tips_of(strays: &Strays) -> Vec<EraId> {
+    let followed = BTreeSet::from_iter(strays.values().flatten());
+    strays.keys().copied().filter(|era| !followed.contains(&era.manifest)).collect()
+}
+
 impl Archive {
     /// The last era of each line that some place has and that leads to none of the `certified` eras, ascending.
     ///
@@ -51,17 +93,17 @@ impl Archive {
                     Vec::from_iter(batch.iter().map(|it| scope.spawn(|| self.strays_in(it, fleet, &known))));
                 searchers.into_iter().map(|it| it.join().expect("searching does not panic")).collect::<Result<Vec<_>>>()
             });
-            strays.extend(found?.into_iter().flatten());
+            strays.extend(found?.into_iter().flat_map(|(strays, _)| strays));
             report((done * SEARCHERS) as u64, folders.len() as u64);
         }
-        let followed = BTreeSet::from_iter(strays.values().flatten());
-        Ok(strays.keys().copied().filter(|era| !followed.contains(&era.manifest)).collect())
+        Ok(tips_of(&strays))
     }
 
-    /// The eras whose manifests are in this folder and are not `known`, each with the id of the manifest before.
-    fn strays_in(&self, folder: &str, fleet: FleetId, known: &BTreeSet<Hash>) -> Result<Vec<(EraId, Option<Hash>)>> {
-        let (mut seen, mut strays) = (BTreeSet::new(), Vec::new());
+    /// The eras whose manifests are in this folder and are not `known`, and how many objects it took to find those.
+    fn strays_in(&self, folder: &str, fleet: FleetId, known: &BTreeSet<Hash>) -> Result<(Strays, usize)> {
+        let (mut seen, mut strays) = (BTreeSet::new(), Strays::new());
         for place in &self.places {
+            self.require_wanted()?;
             let mut objects = Vec::from_iter(place.objects_in(folder)?);
             objects.retain(|object| !known.contains(object) && seen.insert(*object));
             for some in objects.chunks(RANGES_MAX) {
@@ -73,7 +115,7 @@ impl Archive {
                 }
             }
         }
-        Ok(strays)
+        Ok((strays, seen.len()))
     }
 
     /// The ids of the manifests of these eras and of all before them, as far as those can be read.

@@ -118,6 +118,11 @@ fn check_statement(laws: Laws, body: &Body, signature: &[u8; 64]) -> Result<(), 
     Ok(())
 }
 
+/// What an export's exporter has signed. Nothing else in the file is checked.
+pub fn claim_of(file: Bytes) -> Result<Claim, Fault> {
+    Ok(Sections::split(file)?.claim)
+}
+
 /// The suffix in an export, unchecked: the roots' sealed packs, and unsealed packs of whole lanes.
 pub fn suffix_of(file: Bytes) -> Result<Bytes, Fault> {
     Ok(Sections::split(file)?.suffix)

@@ -17,6 +17,6 @@ pub use contents::check_size;
 pub use dossier::{Dossier, Unchecked};
 pub use explain::{Comparison, Incomparable};
 pub use fault::{Fault, Place};
-pub use file::{Claim, suffix_of, write_export};
+pub use file::{Claim, claim_of, suffix_of, write_export};
 pub use sighting::Sighting;
 pub use view::{NotInExport, View};

@@ -4,6 +4,7 @@ use super::places;
 use super::{Format, No};
 use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use serde_json::{Value, json};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +15,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::SystemTime;
 use twinlaw_archive::{Manifest, Place};
 use twinlaw_history::{Basis, FleetId, Hash};
-use twinlaw_runtime::folder::{Archived, DataFolder};
+use twinlaw_runtime::folder::{Archived, DataFolder, StrayLine};
 use twinlaw_runtime::{At, ExportRequest};
 
 /// How many of the latest eras are listed, unless others are asked for.
@@ -349,32 +350,36 @@ impl Export {
             );
         }
         require_known(&archived)?;
-        if !self.no_search {
-            self.require_every_line(&archived)?;
-        }
+        let strays = if self.no_search { Vec::new() } else { self.lines_left_out(&archived)? };
         let (at, now_ms) =
             (self.basis.map_or(At::Latest, At::Basis), SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
         let request = ExportRequest { part: self.part, at, photos: self.photos, as_held: self.as_held, now_ms };
         output::tell(&format!("{}; the plants may hold later history", describe_latest(&archived)));
-        let file = progress::here(|_| archived.export(exporter, &request, &self.lines))?;
+        let file = Bytes::from(progress::here(|_| archived.export(exporter, &request, &self.lines))?);
+        let claim = twinlaw_audit::claim_of(file.clone())?;
+        let (lanes, mut options) = (Vec::from_iter(claim.lanes.iter().map(|(part, _)| part.as_str())), String::new());
+        for line in &strays {
+            options.extend(archived.is_needed_for(line, &lanes)?.then(|| line_option(line)));
+        }
+        ensure!(options.is_empty(), "the export could lack a hold or a finding that the archive has: add{options}");
         let bytes = output::save(&self.output, &file[..])?;
         let described = |_: &_| vec![format!("wrote {} to {}", output::size(bytes), self.output.display())];
         self.format.print_saved(&self.output, &json!({"bytes": bytes, "era": archived.latest().era()}), described)
     }
 
-    fn require_every_line(&self, archived: &Archived) -> Result<()> {
+    fn lines_left_out(&self, archived: &Archived) -> Result<Vec<StrayLine>> {
         let mut strays = progress::here(|report| archived.stray_lines(report))
             .context("the objects cannot be searched for eras with no certificate, which --no-search goes without")?;
         strays.retain(|line| !self.lines.contains(&line.tip.manifest));
-        let mut options = String::new();
-        for line in &strays {
-            let option = format!(" --line {}", line.tip.manifest);
-            output::tell(&format!("{line}. To include that history, add{option}"));
-            options.extend(archived.is_needed_for(line, &self.part)?.then_some(option));
-        }
-        ensure!(options.is_empty(), "the export could lack a hold or a finding that the archive has: add{options}");
-        Ok(())
+        strays
+            .iter()
+            .for_each(|line| output::tell(&format!("{line}. To include that history, add{}", line_option(line))));
+        Ok(strays)
     }
+}
+
+fn line_option(line: &StrayLine) -> String {
+    format!(" --line {}", line.tip.manifest)
 }
 
 impl Rescue {

@@ -10,6 +10,7 @@ mod merging;
 mod places;
 mod recent;
 mod scrubbing;
+mod strays;
 mod tending;
 
 pub(crate) use leaping::{LeapRule, leap_if_asked};
@@ -17,6 +18,7 @@ pub(crate) use making::{Attested, Writing, Written};
 pub use merging::first_lacked;
 pub use places::{PlaceStatus, STAND_IN, why_it_may_cover};
 pub(crate) use recent::Recent;
+pub(crate) use strays::Searched;
 pub(crate) use tending::{Errand, Report, Tender};
 
 use crate::Plant;
@@ -24,7 +26,8 @@ use twinlaw_archive::{Archive, EraId, KeyReach, Manifest, Shape, gather};
 use twinlaw_laws::RECALLS;
 use twinlaw_replica::{Options, Result};
 
-/// This plant was rebuilt from the archive while some place was an empty folder or a stand-in, and has yet to hear that place.
+/// This plant was rebuilt from the archive while some place was an empty folder or a stand-in, or was not yet searched, and has yet to
+/// hear all of that place.
 pub const DOUBT_NOTE: &str = "archive-unheard";
 /// The least budget whose shares are large beside a commit and a floor's file.
 pub const DISK_BUDGET_BYTES_MIN: u64 = 32 << 20;

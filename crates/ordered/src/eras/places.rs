@@ -176,6 +176,10 @@ impl Places {
         Ok(accepted.into_iter().collect::<twinlaw_archive::Result<()>>()?)
     }
 
+    pub fn ids(&self) -> BTreeSet<Hash> {
+        self.0.iter().filter_map(Surveyed::id).collect()
+    }
+
     /// Each place's id and latest era.
     pub fn outline(&self) -> Vec<(Option<Hash>, u32)> {
         self.records().map(|it| (it.id, it.eras())).collect()

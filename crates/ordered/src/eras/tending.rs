@@ -3,6 +3,7 @@
 use super::keys::KeyCheck;
 use super::merging::{first_lacked, first_with_lacked_photo};
 use super::places::Places;
+use super::strays::{Searched, Strays};
 use super::{Archiving, LeapRule};
 use crate::Plant;
 use std::collections::BTreeSet;
@@ -39,14 +40,17 @@ pub(crate) struct Errand {
     /// This plant knows of no history that only a lost archive has.
     pub vouches: bool,
     pub search: Search,
+    /// No plant vouches for this one, and it has all that the certificates show.
+    pub seeks_strays: bool,
 }
 
 /// What the last round found.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Report {
     pub places: Places,
-    /// Those of the places' tips of which this plant lacks something.
+    /// Those of the places' tips of which this plant lacks something, with or without a certificate.
     pub lacked: BTreeSet<EraId>,
+    pub searched: Searched,
     /// Why that is not known of another tip.
     pub unread: Option<String>,
     /// This plant is starting, and its disk has gone back, as to a snapshot.
@@ -104,6 +108,7 @@ pub(crate) struct Tender {
     passed_eras: u32,
     scrubbed: Option<u32>,
     keys: KeyCheck,
+    strays: Strays,
     /// The outline of the places when each was last found to list the addresses of all.
     listed: Vec<(Option<Hash>, u32)>,
     /// The same for when they were last accepted, with the base then. Two plants may see different places at one address.
@@ -129,6 +134,7 @@ impl Tender {
             passed_eras,
             scrubbed,
             keys: KeyCheck::new(replica),
+            strays: Strays::default(),
             listed,
             accepted,
         }
@@ -240,6 +246,10 @@ impl Tender {
                 }
             }
         }
+        let reviewed = self.strays.review(replica, all, &report.places, errand.seeks_strays);
+        report.searched = self.strays.searched.clone();
+        report.lacked.extend(report.searched.lacked());
+        reviewed?;
         let Some(tip) = errand.merge.filter(|tip| report.lacked.contains(tip)) else { return Ok(()) };
         let (era, limits) = (replica.manifest(archive, tip)?, (self.config.kept_bytes(), self.config.era_bytes_max()));
         let may_leap = errand.leap.as_ref().is_some_and(|(it, _)| it.era >= tip && self.held != Some(it.era));

@@ -2,6 +2,8 @@
 
 mod strays;
 
+pub use strays::StrayLine;
+
 use super::{FolderError, random_bytes};
 use crate::{Code, Error, ExportRequest, Options, Result};
 use std::collections::{BTreeMap, BTreeSet};

@@ -15,7 +15,7 @@ pub mod suffix_file;
 #[cfg(test)]
 mod tests;
 
-pub use archived::Archived;
+pub use archived::{Archived, StrayLine};
 pub use backup::{Manifest, Report, SUSPENDED, TOKENS};
 pub use data::{DataFolder, FolderLock};
 pub use enrolment_file::EnrolmentFile;

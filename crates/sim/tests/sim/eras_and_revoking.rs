@@ -26,7 +26,7 @@ fn restart_with(world: &mut World, plant: NodeId, places: &[usize]) {
     world.run_for(20_000);
 }
 
-fn retire(world: &mut World, plant: NodeId, gone: &[NodeId]) {
+pub fn retire(world: &mut World, plant: NodeId, gone: &[NodeId]) {
     gone.iter().for_each(|it| world.kill(*it));
     world.run_for(20_000);
     let names = Vec::from_iter(gone.iter().map(|it| world.identity(*it).enrolment().name().to_owned()));

@@ -1,11 +1,14 @@
 //! Lines of eras that no certificate leads to.
 
-use crate::eras::{fleet, run_for, work};
+use crate::eras::{await_ready, fleet, run_for, work};
+use crate::split_fleet::hold;
 use std::io::Cursor;
-use twinlaw_archive::Place;
+use twinlaw_archive::{Manifest, Place};
 use twinlaw_runtime::folder::Archived;
 use twinlaw_runtime::folder::suffix_file::FIRST_LINE_BYTES;
-use twinlaw_sim::World;
+use twinlaw_sim::{NodeId, World};
+
+const RECALL: &str = r#"{"key":"r","by":"quality","steps":[{"kind":"recall","gauge":"G","text":"bent"}]}"#;
 
 fn open(world: &World) -> Archived {
     let places = world.places().iter().map(|place| place.clone() as std::sync::Arc<dyn Place>);
@@ -16,8 +19,8 @@ fn remove(world: &World, is_lost: impl Fn(&str) -> bool) {
     world.places().iter().for_each(|place| place.edit(|objects| objects.retain(|name, _| !is_lost(name))));
 }
 
-#[test]
-fn a_rival_line_with_no_certificate_is_named_until_its_history_is_rescued() {
+/// Six dead plants. The first three made the latest era, and the others made a rival line that holds `B-0` and so on.
+fn split_and_dead() -> (World, [NodeId; 6]) {
     let (mut world, plants) = fleet::<6>();
     let (kept, lost) = plants.split_at(3);
     work(&mut world, kept[0], "A", 10);
@@ -26,6 +29,140 @@ fn a_rival_line_with_no_certificate_is_named_until_its_history_is_rescued() {
     work(&mut world, kept[0], "C", 60);
     work(&mut world, lost[0], "B", 20);
     plants.iter().for_each(|plant| world.kill(*plant));
+    (world, plants)
+}
+
+fn remove_certificates_after(world: &World, era: u32) {
+    remove(world, |name| name.starts_with("eras/") && *name > *format!("eras/{era:010}"));
+}
+
+/// Adds objects that no era leads to, and that are no manifests.
+fn swell(world: &World, count: u16) {
+    let objects = (0..count).map(|index| {
+        let name = twinlaw_history::Hash(std::array::from_fn(|at| index.to_le_bytes()[at % 2]));
+        (format!("objects/{name:.2}/{name}"), b"v".as_slice().into())
+    });
+    world.places().iter().for_each(|place| place.edit(|all| all.extend(objects.clone())));
+}
+
+fn rebuild_alone(world: &mut World, plant: NodeId) {
+    world.wipe(plant);
+    world.config(plant).start_alone = true;
+    world.start(plant).unwrap();
+    await_ready(world, plant);
+}
+
+#[test]
+fn a_rebuilt_plant_merges_a_rival_line_with_no_certificate_before_it_answers() {
+    let (mut world, [plant, ..]) = split_and_dead();
+    remove(&world, |name| name.starts_with("lines/"));
+    rebuild_alone(&mut world, plant);
+    ["B-0", "C-0"].iter().for_each(|part| assert_eq!(world.read(plant, part).unwrap()["status"], "held"));
+}
+
+#[test]
+fn a_rebuilt_plant_merges_the_eras_whose_certificates_are_lost() {
+    for are_all_lost in [false, true] {
+        let (mut world, [plant]) = fleet();
+        work(&mut world, plant, "A", 30);
+        world.kill(plant);
+        remove_certificates_after(&world, if are_all_lost { 0 } else { open(&world).latest().era() / 2 });
+        rebuild_alone(&mut world, plant);
+        assert_eq!(world.read(plant, "A-25").unwrap()["status"], "held");
+    }
+}
+
+#[test]
+fn a_rebuilt_plant_takes_holds_and_reads_nothing_while_it_searches_a_large_archive() {
+    let (mut world, [plant, ..]) = split_and_dead();
+    remove(&world, |name| name.starts_with("lines/"));
+    swell(&world, 60_000);
+    rebuild_alone(&mut world, plant);
+    world.cut_off_from_archive(plant, true);
+    assert!(world.read(plant, "B-0").unwrap_err().to_string().contains("no certificate"));
+    world.order(plant, &hold("NEW")).unwrap();
+    world.restart(plant);
+    world.cut_off_from_archive(plant, false);
+    await_ready(&mut world, plant);
+    while world.replica(plant).require_no_doubt().is_err() {
+        assert!(world.now_ms() < 300_000, "{:?}", world.replica(plant).require_no_doubt());
+        run_for(&mut world, 100);
+    }
+    assert_eq!(world.read(plant, "B-0").unwrap()["status"], "held");
+}
+
+#[test]
+fn a_rebuilt_plant_waits_for_a_line_that_it_cannot_read_until_that_is_given_up() {
+    let (mut world, [plant, ..]) = split_and_dead();
+    remove(&world, |name| name.starts_with("lines/"));
+    let tip = open(&world).stray_lines(&|_, _, _| {}).unwrap()[0].tip.manifest;
+    let era = Manifest::parse(world.places()[0].get(&format!("objects/{tip:.2}/{tip}")).unwrap()).unwrap();
+    let is_volume = |bytes: &[u8]| bytes.starts_with(b"v");
+    let lost = Vec::from_iter(era.objects().map(|(object, _)| format!("objects/{object:.2}/{object}")));
+    let spoil = |all: &mut std::collections::BTreeMap<String, bytes::Bytes>| {
+        all.retain(|name, bytes| !lost.contains(name) || !is_volume(bytes));
+    };
+    world.places().iter().for_each(|place| place.edit(spoil));
+    world.wipe(plant);
+    world.config(plant).start_alone = true;
+    world.start(plant).unwrap();
+    run_for(&mut world, 60_000);
+    let (why, file) = (world.status(plant).unwrap().waiting_for.unwrap(), format!("objects/{tip:.2}/{tip}"));
+    assert!(why.contains(&format!("remove {file}")), "{why}");
+    remove(&world, |name| name == file);
+    await_ready(&mut world, plant);
+    assert_eq!(world.read(plant, "B-0").unwrap()["status"], "held");
+}
+
+#[test]
+fn an_export_of_any_part_needs_a_later_line_that_has_a_recall() {
+    let (mut world, [plant]) = fleet();
+    work(&mut world, plant, "A", 10);
+    let before = open(&world).latest().era();
+    world.order(plant, RECALL).unwrap();
+    work(&mut world, plant, "B", 10);
+    world.kill(plant);
+    remove_certificates_after(&world, before);
+    let [stray] = &open(&world).stray_lines(&|_, _, _| {}).unwrap()[..] else { panic!("one line is found") };
+    assert!(!stray.is_fork && open(&world).is_needed_for(stray, &["A-0"]).unwrap());
+}
+
+/// An open bug. A plant that has kept its disk does not search, so only `archive verify` finds that line.
+#[test]
+#[should_panic(expected = "the archives have that hold")]
+fn a_survivor_of_a_split_finds_the_other_sides_line_with_no_certificate() {
+    let (mut world, plants) = fleet::<7>();
+    let (kept, lost) = plants.split_at(4);
+    work(&mut world, kept[0], "A", 10);
+    world.isolate(kept);
+    world.run_for(20_000);
+    work(&mut world, kept[0], "C", 60);
+    work(&mut world, lost[0], "B", 20);
+    lost.iter().for_each(|plant| world.kill(*plant));
+    remove(&world, |name| name.starts_with("lines/"));
+    crate::eras_and_revoking::retire(&mut world, kept[0], lost);
+    run_for(&mut world, 60_000);
+    assert!(world.read(kept[0], "B-0").is_ok(), "the archives have that hold");
+}
+
+/// An open bug. At a bucket with years of eras, the search takes minutes or hours.
+#[test]
+#[should_panic(expected = "far fewer requests than there are objects")]
+fn a_search_makes_no_request_for_each_object() {
+    let (mut world, [plant]) = fleet();
+    work(&mut world, plant, "A", 10);
+    world.kill(plant);
+    swell(&world, 20_000);
+    let reads = || world.places().iter().map(|place| place.reads()).sum::<u64>();
+    let before = reads();
+    open(&world).stray_lines(&|_, _, _| {}).unwrap();
+    assert!(reads() - before < 2_000, "a search makes far fewer requests than there are objects");
+}
+
+#[test]
+fn a_rival_line_with_no_certificate_is_named_until_its_history_is_rescued() {
+    let (mut world, plants) = split_and_dead();
+    let kept = &plants[..3];
     assert!(open(&world).stray_lines(&|_, _, _| {}).unwrap().is_empty() && open(&world).verify_lines().len() == 1);
 
     remove(&world, |name| name.starts_with("lines/"));
@@ -51,9 +188,9 @@ fn eras_that_go_on_from_the_last_certificate_are_no_fork() {
     work(&mut world, plant, "A", 20);
     world.kill(plant);
     let latest = open(&world).latest().clone();
-    remove(&world, |name| name.starts_with("eras/") && *name > *format!("eras/{:010}", latest.era() - 2));
+    remove_certificates_after(&world, latest.era() - 2);
     let [stray] = &open(&world).stray_lines(&|_, _, _| {}).unwrap()[..] else { panic!("one line is found") };
     assert_eq!((stray.tip, stray.is_fork), ((&latest).into(), false));
-    let needs = |part: &str| open(&world).is_needed_for(stray, part).unwrap();
+    let needs = |part: &str| open(&world).is_needed_for(stray, &[part]).unwrap();
     assert!(!needs("A-0") && (10..20).any(|index| needs(&format!("A-{index}"))));
 }

@@ -128,7 +128,7 @@ impl PlantCore {
         let (tip, since_ms) = merges.lacked_ms.iter().rfind(|(tip, _)| !rests(*tip))?;
         let tips = eras.report.places.tips();
         let turns = match tips.keys().next_back() == Some(tip) {
-            _ if is_ready && self.is_orphan(tips[tip]) => 0,
+            _ if tips.get(tip).is_none_or(|it| is_ready && self.is_orphan(it)) => 0,
             true => LATEST_TURNS,
             false => is_ready.into(),
         };
@@ -140,6 +140,6 @@ impl PlantCore {
     pub(super) fn awaited_tips(&self, eras: &Eras) -> Vec<EraId> {
         let lacked = eras.report.places.tips().into_iter().filter(|(tip, _)| eras.report.lacked.contains(tip));
         let awaited = lacked.filter(|(_, it)| !self.exchange.is_established() || self.is_left_to_this_plant(it));
-        awaited.map(|(tip, _)| tip).collect()
+        awaited.map(|(tip, _)| tip).chain(eras.report.searched.lacked()).collect()
     }
 }

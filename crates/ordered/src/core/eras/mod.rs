@@ -29,7 +29,7 @@ pub(super) use hearsay::Hearsay;
 pub use status::ArchiveStatus;
 
 use super::PlantCore;
-use crate::eras::{Attested, DOUBT_NOTE, Errand, LeapRule, Report, Tender, Writing};
+use crate::eras::{Attested, DOUBT_NOTE, Errand, LeapRule, Report, Searched, Tender, Writing};
 use crate::{Archiving, Plant};
 use rule::Fleet;
 use std::sync::Arc;
@@ -97,7 +97,7 @@ impl Eras {
     pub fn new(replica: &Plant, config: Archiving, seed: u64, now_ms: u64) -> Option<Box<Eras>> {
         let archive = replica.archive()?.clone();
         let is_in_doubt = replica.note(DOUBT_NOTE).is_some();
-        replica.set_doubt(is_in_doubt.then(|| start::describe_doubt(None)));
+        replica.set_doubt(is_in_doubt.then(|| start::describe_doubt(&Report::default())));
         let tender = Tender::new(replica, config, seed);
         Some(Box::new(Eras {
             archive,
@@ -238,7 +238,8 @@ impl PlantCore {
             let words = &eras.turns.words;
             let lost = Vec::from_iter(words.lost.iter().copied().filter(|lost| lost.number > number(base)));
             let vouches = words.own.is_sure && lost.is_empty();
-            (task, Errand { base, attested, unrivalled, leap, merge, is_founding, lost, vouches, search })
+            let seeks_strays = self.seeks_strays(&eras);
+            (task, Errand { base, attested, unrivalled, leap, merge, is_founding, lost, vouches, search, seeks_strays })
         });
         task.zip(places).into_iter().for_each(|(task, places)| self.make_era(&mut eras, task, &places));
         self.tend_archive(&mut eras, errand);
@@ -437,6 +438,7 @@ impl PlantCore {
         let rest_ms = if is_ready || report.lacked.is_empty() { tuning.era_retry_ms } else { tuning.era_look_ms };
         let rest_ms = if report.problem.is_some() { tuning.era_retry_ms } else { rest_ms };
         let has_more = has_risen || report.is_filling || report.unchecked.is_some() || *began_ms < eras.begun_census_ms;
+        let has_more = has_more || (errand.seeks_strays && report.searched == Searched::Partly(None));
         eras.round_due_ms = now_ms + if has_more { 0 } else { rest_ms };
         (eras.report, eras.tender, eras.asked_ms) = (report, Some(tender), Some(*began_ms));
         if let Some((tip, (era, suffix))) = errand.merge.zip(to_merge)

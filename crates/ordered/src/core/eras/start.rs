@@ -2,7 +2,8 @@
 
 use super::Eras;
 use crate::core::PlantCore;
-use crate::eras::DOUBT_NOTE;
+use crate::eras::{DOUBT_NOTE, Report, Searched};
+use twinlaw_archive::EraId;
 use twinlaw_exchange::{Class, Provenance};
 use twinlaw_replica::Result;
 
@@ -11,19 +12,34 @@ const REMEDY: &str = "To give that archive up, start this plant without its --ar
 const UNTRUSTING: &str = "it must first hear a plant that knows the fleet. If there is none, start this plant once with \
     --start-alone";
 const NOTING: &str = "noting that an archive is still to be heard";
+const SEARCHING: &str = "searching the archive for eras with no certificate";
 
-pub(super) fn describe_doubt(place: Option<String>) -> String {
-    let why = place.map_or(String::new(), |place| format!(". {place}. {REMEDY}"));
+pub(super) fn describe_doubt(report: &Report) -> String {
+    let place = report.places.doubted().or_else(|| report.places.unknown()).map(|place| format!("{place}. {REMEDY}"));
+    let stray = || Some(format!("It is merging {}", describe_stray(report, report.searched.lacked().last()?)));
+    let why = place.or_else(|| report.searched.why_unfinished()).or_else(stray);
+    let why = why.map_or(String::new(), |why| format!(". {why}"));
     format!("this plant was rebuilt, and reads and releases no part until it has all that each archive has{why}")
+}
+
+fn describe_stray(report: &Report, EraId { number, manifest }: EraId) -> String {
+    let remedy = format!("If that era is lost for good, remove objects/{manifest:.2}/{manifest} from each archive");
+    let problem = report.problem.as_ref().map_or(String::new(), |problem| format!(", but {problem}. {remedy}"));
+    format!("era {number} of the archive, which has no certificate{problem}")
 }
 
 impl PlantCore {
     /// Whether this plant has never been ready with its disk, or a snapshot has put that back, and no plant that is free of doubt
     /// has shown what that disk lacks.
     pub(super) fn relies_on_archive(&self) -> bool {
-        let is_put_back = self.eras.as_ref().is_some_and(|eras| eras.report.is_put_back);
+        self.relies_on(self.eras.as_deref())
+    }
+
+    /// The same, also while [`PlantCore::advance_eras`] has taken the eras out.
+    fn relies_on(&self, eras: Option<&Eras>) -> bool {
+        let is_put_back = eras.is_some_and(|eras| eras.report.is_put_back);
         let has_forgotten = is_put_back || self.replica.provenance() != Provenance::New;
-        (is_put_back || !self.exchange.is_established()) && !self.has_met_sure_plant(has_forgotten)
+        (is_put_back || !self.exchange.is_established()) && !self.has_met_sure_plant(eras, has_forgotten)
     }
 
     /// Call this just before the plant becomes ready.
@@ -40,26 +56,39 @@ impl PlantCore {
     }
 
     fn must_note_doubt(&self) -> bool {
-        let has_doubt = |eras: &Eras| eras.report.places.doubted().is_some() && !eras.report.places.tips().is_empty();
+        let has_doubt = |Eras { report, .. }: &Eras| {
+            (report.places.doubted().is_some() && !report.places.tips().is_empty())
+                || report.searched.why_unfinished().is_some()
+        };
         self.eras.as_deref().is_some_and(has_doubt)
             && self.relies_on_archive()
             && self.replica.note(DOUBT_NOTE).is_none()
     }
 
+    /// The search lists every object, so it comes last, and only if no plant has vouched for this one by then. It comes
+    /// sooner beside another starting plant, which may be waiting for this one's archives.
+    pub(super) fn seeks_strays(&self, eras: &Eras) -> bool {
+        let is_due =
+            |reason: String| reason == SEARCHING || self.exchange.plants().any(|it| it.responsive && !it.ready);
+        let is_unvouched =
+            eras.is_in_doubt || (self.replica.waiting_for().is_some_and(is_due) && self.relies_on(Some(eras)));
+        is_unvouched && eras.asked_ms.is_some() && self.awaited_tips(eras).iter().all(|it| eras.merges.is_refused(*it))
+    }
+
     /// Call this after each round.
     pub(super) fn review_doubt(&mut self) {
         let Some(eras) = self.eras.as_ref().filter(|eras| eras.is_in_doubt) else { return };
-        let doubted = eras.report.places.doubted().or_else(|| eras.report.places.unknown());
-        match eras.report.unheard().is_none() && eras.report.lacked.iter().all(|tip| eras.merges.is_refused(*tip)) {
+        let is_heard = eras.report.unheard().is_none() && matches!(eras.report.searched, Searched::Wholly(_));
+        match is_heard && eras.report.lacked.iter().all(|tip| eras.merges.is_refused(*tip)) {
             true => self.set_doubt(false),
-            false => self.replica.set_doubt(Some(describe_doubt(doubted))),
+            false => self.replica.set_doubt(Some(describe_doubt(&eras.report))),
         }
     }
 
     fn set_doubt(&mut self, is_in_doubt: bool) {
         let Some(eras) = &mut self.eras else { return };
         eras.is_in_doubt = is_in_doubt;
-        self.replica.set_doubt(is_in_doubt.then(|| describe_doubt(eras.report.places.doubted())));
+        self.replica.set_doubt(is_in_doubt.then(|| describe_doubt(&eras.report)));
         self.job(
             Class::Urgent,
             // Two such jobs may run in either order.
@@ -75,9 +104,8 @@ impl PlantCore {
     }
 
     /// If it `must_be_unbroken`, that plant must also have run since it had all of this one's ticks.
-    fn has_met_sure_plant(&self, must_be_unbroken: bool) -> bool {
-        let is_sure =
-            |plant| self.eras.iter().any(|eras| eras.turns.words.others.get(&plant).is_some_and(|it| it.is_sure));
+    fn has_met_sure_plant(&self, eras: Option<&Eras>, must_be_unbroken: bool) -> bool {
+        let is_sure = |plant| eras.iter().any(|eras| eras.turns.words.others.get(&plant).is_some_and(|it| it.is_sure));
         let mut plants = self.exchange.plants().filter(|plant| plant.standing.is_unbroken || !must_be_unbroken);
         plants.any(|plant| plant.caught_up && is_sure((plant.enrolment.id(), plant.start)))
     }
@@ -87,6 +115,8 @@ impl PlantCore {
     pub(in crate::core) fn with_wait_for_archive(&self, plants: Option<String>) -> Option<String> {
         let archive = self.reason_to_wait_for_archive();
         let Some(plants) = plants else {
+            let is_unsearched = self.eras.as_ref().is_some_and(|eras| eras.report.searched == Searched::Not);
+            let archive = archive.or_else(|| (is_unsearched && self.relies_on_archive()).then(|| SEARCHING.to_owned()));
             return archive.or_else(|| self.must_note_doubt().then(|| NOTING.to_owned()));
         };
         let is_behind = self.exchange.plants().any(|it| it.responsive && it.ready && !it.caught_up);
@@ -123,7 +153,7 @@ impl PlantCore {
         let (report, relies_on_archive) = (&eras.report, self.relies_on_archive());
         if eras.asked_ms.is_none() {
             // A snapshot leaves no trace, so even a plain restart looks, unless a running plant has done that.
-            let is_curious = !self.exchange.is_established() || !self.has_met_sure_plant(false);
+            let is_curious = !self.exchange.is_established() || !self.has_met_sure_plant(Some(eras), false);
             let is_looking = relies_on_archive || (is_curious && now_ms < eras.started_ms + turn_ms);
             return is_looking.then(|| "looking for later history in the archive".to_owned());
         }
@@ -134,6 +164,9 @@ impl PlantCore {
             return Some(format!("waiting for the archive, whose {unread}"));
         }
         let tip = self.awaited_tips(eras).into_iter().rfind(|tip| !eras.merges.is_refused(*tip))?;
+        if report.problem.is_some() && !report.places.tips().contains_key(&tip) {
+            return Some(format!("catching up with {}", describe_stray(report, tip)));
+        }
         let problem = report.problem.clone().or_else(|| eras.merges.problem());
         let problem = problem.or_else(|| (!self.knows_whom_to_trust(eras)).then(|| UNTRUSTING.to_owned()));
         let problem = problem.map_or(String::new(), |problem| format!(", but {problem}"));

@@ -6,6 +6,7 @@ use crate::{Code, Error, Result};
 use std::io::{Seek, Write};
 use twinlaw_archive::{EraId, Manifest, Record};
 use twinlaw_history::Hash;
+use twinlaw_laws::RECALLS;
 
 /// The last era of a line that no certificate leads to, and that has history which the certified lines lack.
 pub struct StrayLine {
@@ -47,11 +48,20 @@ impl Archived {
         Ok(strays)
     }
 
-    /// Whether an export of this part must not go without that line. A running fleet nearly always has a line that is no fork, so
-    /// such a line matters only if it adds to the part's own lane.
-    pub fn is_needed_for(&self, line: &StrayLine, part: &str) -> Result<bool> {
-        let pages = |tip: &Manifest| self.archive.line(tip).pages_of(part).map_err(failed);
-        Ok(line.is_fork || pages(&self.uncertified(line.tip.manifest)?)? > pages(&self.latest)?)
+    /// Whether an export with these lanes must not go without that line. A running fleet nearly always has a line that is no fork, so such a line
+    /// matters only if it adds a decree, or adds to the recalls or to one of those lanes.
+    pub fn is_needed_for(&self, line: &StrayLine, lanes: &[&str]) -> Result<bool> {
+        if line.is_fork {
+            return Ok(true);
+        }
+        let tip = self.uncertified(line.tip.manifest)?;
+        let (later, latest) = (self.archive.line(&tip), self.archive.line(&self.latest));
+        for lane in lanes.iter().chain(&[RECALLS]) {
+            if later.pages_of(lane).map_err(failed)? > latest.pages_of(lane).map_err(failed)? {
+                return Ok(true);
+            }
+        }
+        Ok(tip.standing().decrees.len() > self.latest.standing().decrees.len())
     }
 
     /// Nothing vouches for this manifest, so each pack that it leads to must be checked as a peer's is.
