@@ -62,8 +62,8 @@ impl Moment<'_> {
         Ok(steps.into_iter().map(|step| (part.to_owned(), step)).collect())
     }
 
-    /// Whether a part has a run since then that [may bear](may_bear) on it. If all its runs since then have been dropped, any of them
-    /// counts, and one that `is_marked` had some. A tablet and an archive know of no upgrade, so there every part has changed.
+    /// Whether a part has a run since then that [may bear](may_bear) on it. Once history since then has been dropped, any run
+    /// counts, since a dropped one may have borne. A part that `is_marked` had some. A tablet and an archive know of no upgrade, so there every part has changed.
     pub(super) fn has_changed_since_the_upgrade(&self, part: &str, is_marked: bool) -> Result<bool> {
         let Some(since) = self.replica.watching_since(&self.snapshot) else { return Ok(true) };
         let places = self.snapshot.lane(part, since.max(self.snapshot.floor_position()))?;
@@ -72,7 +72,10 @@ impl Moment<'_> {
                 return Ok(true);
             }
         }
-        Ok(places.is_empty() && (is_marked || self.is_catalogued_since(part, since)?))
+        if !places.is_empty() {
+            return Ok(since < self.snapshot.floor_position());
+        }
+        Ok(is_marked || self.is_catalogued_since(part, since)?)
     }
 
     fn is_catalogued_since(&self, part: &str, since: LogPosition) -> Result<bool> {

@@ -486,7 +486,7 @@ fn a_check_that_changes_nothing_names_each_damaged_file_that_a_start_would_make_
 
 #[test]
 fn a_reload_ends_no_escape_of_a_part_that_is_archived_before_or_after_it() {
-    for is_dropped_first in [true, false] {
+    for (is_dropped_first, gets_a_count) in [(true, false), (false, false), (false, true)] {
         let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
         let plant = archiving(&site, &archive);
         plant.begin_watching_struck_values();
@@ -510,8 +510,17 @@ fn a_reload_ends_no_escape_of_a_part_that_is_archived_before_or_after_it() {
         if is_dropped_first {
             load(&plant);
         }
+        if gets_a_count {
+            let tablet = site.tablet();
+            record(&tablet, &[count("P")]);
+            let suffix = offer(&tablet, &plant);
+            warm(&plant, &archive, || plant.admit(std::slice::from_ref(&suffix)));
+        }
         let request = ExportRequest { part: "P".into(), at: At::Latest, photos: false, as_held: false, now_ms: NOW_MS };
-        assert!(warm(&plant, &archive, || plant.export_unless_owed(&request)).is_err(), "{is_dropped_first}");
+        assert!(
+            warm(&plant, &archive, || plant.export_unless_owed(&request)).is_err(),
+            "{is_dropped_first} {gets_a_count}"
+        );
         while twinlaw_archive::without_waiting(|| plant.tend_catalogue()).unwrap() == Upkeep::More {}
         let mut sweep = Sweep::default();
         while sweep_once(&plant, &archive, &mut sweep) {}
