@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from checking import Judge, parts_of, place, releases, stays_queued, true_time
 from lane import Lane, bits, heads
+from laws import State
 from parts import CHANGING_LISTS, FOLLOWED
 from record import Json
 
@@ -60,6 +61,18 @@ def must_build_on(lane: Lane, call: Json) -> int:
     if call["is"] == "order":
         return lane.kinds["receipt"] | (lane.kinds["fail"] if is_release(call) else 0)
     return -1
+
+
+def settled_repeats(lane: Lane, entries: int, lacking: int) -> int:
+    """The failures among `lacking` that are left to a copy under `entries`, if the part reads released with them too."""
+    copies = [n for n in bits(lacking) if "source" in lane.lines[n]]
+    copies = [n for n in copies if any(entries >> m & 1 for m in lane.sourced[lane.lines[n]["source"]])]
+    if (
+        not copies
+        or (whole := State(lane, reduce(int.__or__, (lane.pasts[n] for n in copies), entries))).status != "released"
+    ):
+        return 0
+    return sum(1 << n for n in copies if lane.lines[n]["id"] in whole.repeated_findings)
 
 
 def is_blind_hold(judge: Judge, lane: Lane, call: Json, entries: int, last: Json | None) -> bool:
@@ -235,6 +248,7 @@ def freshness(judge: Judge) -> None:
             else:
                 for bound in binding(call):
                     lacking = owed[bound] & ~entries & must_build_on(lane, call)
+                    lacking &= ~settled_repeats(lane, entries, lacking) if lacking and is_release(call) else -1
                     line = lane.first(lacking) if lacking else {}
                     told = f"{call['is']} of {part} ({place(call)}) lacks {line.get('key') or line.get('source')}"
                     is_relayed = lacking and bound[0] == "P3 whole ticks" and took_from_a_tablet(judge, call)

@@ -16,11 +16,15 @@ NO_TIME, DAY, OWN_TIME = 0, 1, 3
 PLANTS_OWN = "twinlaw/recall/"
 
 
+def named_in(hold: Json) -> set[str]:
+    return set(re.findall("[0-9a-f]{64}", hold["text"]))
+
+
 def vouched(state: State) -> list[set[str]]:
     """What each of the plants' holds names, if a person has lifted it."""
     lifted = {lift["out"]["hold"] for lift in state.of["lift"] if not lift["key"].startswith(PLANTS_OWN)}
     holds = (hold for hold in state.of["hold"] if hold.get("ref") == STRUCK_HOLD and hold["id"] in lifted)
-    return [set(re.findall("[0-9a-f]{64}", hold["text"])) for hold in holds]
+    return [named_in(hold) for hold in holds]
 
 
 def is_in_question(state: State, m: Json, void: Json) -> bool:
@@ -51,11 +55,13 @@ def holds(judge: Judge) -> None:
                 if step["kind"] == "release" and part.startswith(STRUCK):
                     judge.demand("struck stops releases", not is_owed(State(lane, lane.pasts[n])), told)
                 elif step["kind"] == "hold" and step.get("ref") == STRUCK_HOLD:
-                    judge.demand("struck spares the rest", is_owed(State(lane, lane.pasts[n])), told)
+                    # A tick need not build on a value that is still spreading.
+                    named = lane.under([id_ for id_ in named_in(step) if id_ in lane.index]) or 0
+                    judge.demand("struck spares the rest", is_owed(State(lane, lane.pasts[n] | named)), told)
         if part.startswith(STRUCK):
             count = sum(hold["ref"] == STRUCK_HOLD for hold in last.holds.values())
             if (is_due := is_owed(last)) and last.releases:
-                judge.demand("struck held", count, f"{part} rests on a value in question, and ends {last.status}")
+                judge.demand("struck held", last.status != "released", f"{part} ends released on a value in question")
             judge.demand("struck spares the rest", count <= is_due, f"{part} ends with {count} holds, owed: {is_due}")
     for export in (it for it in judge.record.of("export") if it["part"].startswith(STRUCK) and it["basis"]):
         if state := judge.state(export["part"], export["basis"]):

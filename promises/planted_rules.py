@@ -7,8 +7,8 @@ from check_struck import PLANTS_OWN, is_owed
 from checking import Judge
 from lane import is_stand_in
 from laws import State
-from parts import SHARED, STRUCK, STRUCK_HOLD, UNFINALISED_LAWS
-from planted_excuses import lose_disk_after
+from parts import SHARED, SHOP, STRUCK, UNFINALISED_LAWS
+from planted_excuses import UNWRITTEN, lose_disk_after
 from record import Json, Record
 
 LATE = 1e12  # Long after the run.
@@ -17,6 +17,10 @@ EMPTY_STORE = "it has an empty store in place of a lost one, and has not caught 
 
 def first(record: Record, kind: str, test: Callable[[Json], object] = bool) -> Json:
     return next(event for event in record.of(kind) if test(event))
+
+
+def latest_read(record: Record) -> Json:
+    return first(record, "read", lambda it: it["code"] == 200 and it["latest"])
 
 
 def stand_in(record: Record, is_finding: bool) -> tuple[Json, Json]:
@@ -50,7 +54,7 @@ def back_up(record: Record, node: str, fault: str | None, has_caught_up: bool = 
     if has_caught_up:
         stamp = {"node": node, "life": life + 1, "t0": LATE + 1, "t1": LATE + 1}
         record.events["sync"].append(first(record, "sync", lambda it: it["answer"] and "plant" in it["peer"]) | stamp)
-        record.events["read"].append(first(record, "read", lambda it: it["code"] == 200 and it["latest"]) | stamp)
+        record.events["read"].append(latest_read(record) | stamp)
     told = {"verb": "backup", "node": node, "began": LATE + 2, "t": LATE + 3, "exit": 1, "said": EMPTY_STORE}
     record.events["command"].append(told | outcome)
 
@@ -62,7 +66,7 @@ def go_by_laws_5(record: Record, role: str, is_wiped: bool, has_synced: bool = F
     stamp = {"node": node, "life": life, "t0": LATE + 1, "t1": LATE + 1}
     if has_synced:
         record.events["sync"].append(first(record, "sync", lambda it: it["answer"] and "plant" in it["peer"]) | stamp)
-    read = first(record, "read", lambda it: it["code"] == 200 and it["latest"])
+    read = latest_read(record)
     record.events["read"].append(read | stamp | {"t0": LATE + 2 if is_wiped else 0, "laws": UNFINALISED_LAWS})
 
 
@@ -122,10 +126,21 @@ def restate_loads(record: Record, number: int, old: int) -> None:
         line["seen"] = [f"{'f6' * 25}{number:014x}" if it == f"{'f6' * 25}{old:014x}" else it for it in line["seen"]]
 
 
-def rename_struck_holds(record: Record) -> None:
-    for hold in next(it for it in struck_states(record) if it.releases and it.holds and is_owed(it)).holds.values():
-        for step in (step for line in record.trails[hold["part"]] for step in line.get("steps", [])):
-            step |= {"ref": "another"} if step.get("ref") == STRUCK_HOLD else {}
+def forget_struck_holds(record: Record) -> None:
+    next(struck_states(record))
+    for line in (line for part, trail in record.trails.items() if part.startswith(STRUCK) for line in trail):
+        line |= {"verdict": "rejected"} if line["kind"] == "receipt" and line["key"].startswith(PLANTS_OWN) else {}
+
+
+def release_over_a_failing_copy(record: Record) -> None:
+    """The plant has shown a failure, and the release builds only on a copy of it that passes."""
+    order, lane, n = next(
+        it for it in Judge(record).decided() if it[1].part in SHOP and is_release(it[0]) and not it[0]["retry"]
+    )
+    passed = State(lane, lane.pasts[n]).counting[0]
+    lane.lines.append(passed | {"id": "77" * 32, "verdict": "fail"})
+    shown = {"node": order["node"], "life": order["life"], "part": lane.part, "basis": UNWRITTEN}
+    record.events["read"].append(latest_read(record) | shown | {"t0": 0, "t1": order["t0"] - 1e-3})
 
 
 def lift_as_a_plant(record: Record) -> None:
@@ -173,6 +188,7 @@ BESIDE_RULES: dict[str, Callable[[Record], object]] = {
     "P4 basis: a stand-in with no value": restate(text="+10 is no decimal of a reading"),
     "P4 basis: a stand-in for a failure": restate(code="refused-file"),
     "P4 basis: a flag of schema 4": restate(schema=4),
+    "P1 durable: a failing copy of a pass": release_over_a_failing_copy,
     "commands: no backup with the first disk": lambda r: back_up(r, "tablet-bulk", None),
     "commands: no backup of a restored tablet": lambda r: back_up(r, "tablet-1", "restore-backup"),
     "commands: no backup after a sync": lambda r: back_up(r, "tablet-1", "wipe", has_caught_up=True),
@@ -192,7 +208,7 @@ BESIDE_RULES: dict[str, Callable[[Record], object]] = {
     "P9 no help in doubt": release_with_a_wiped_plant,
     "struck stops releases": lambda r: restate_loads(r, number=1, old=4),
     "struck stops releases: a plant's lift": lift_as_a_plant,
-    "struck held": rename_struck_holds,
+    "struck held": forget_struck_holds,
     "struck spares the rest": lambda r: restate_loads(r, number=0, old=1),
     "struck spares the rest: a retest": forget_the_plants_lifts,
     "struck exports": export_before_the_hold,
