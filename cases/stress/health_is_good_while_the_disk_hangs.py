@@ -1,0 +1,37 @@
+"""A plant's fsync hangs. It saves nothing and answers no hold, but `/health` gives 200 and the status names no disk problem.
+So a balancer goes on sending it holds.
+
+docs/guides/operator.md: `/health` "answers 200 while the node is ready and can save", and the status "names each problem and its cause".
+"""
+
+# expect: fail
+# run: by hand
+
+import http.client
+import threading
+
+import _hung
+
+import twin
+from outcome import reply, verdict, within
+
+WAIT_S = 65
+
+with twin.fleet() as fleet:
+    *sound, sick = _hung.plants(fleet)
+    hold, answers = {"kind": "hold", "part": "P", "ref": "H-1", "text": "wait"}, []
+
+    def health() -> int:
+        link = http.client.HTTPConnection(sick.api, timeout=10)
+        link.request("GET", "/health")
+        return link.getresponse().status
+
+    _hung.hang(sick)
+    threading.Thread(target=lambda: answers.append(reply(lambda: sick.order(hold))), daemon=True).start()
+    if within(WAIT_S, lambda: answers == ["200"] or health() != 200, 0.5):
+        verdict(True, f"the hold got {answers}, and /health gives {health()}")
+    problem = sick.status()["disk_problem"]
+    verdict(
+        False,
+        f"a hold has had {answers or 'no answer'} for {WAIT_S} s, but /health gives 200 and disk_problem is {problem}",
+    )
