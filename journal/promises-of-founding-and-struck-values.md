@@ -31,7 +31,7 @@ The first guess was the search for a repeated call's copies, which scanned a lan
 
 ## Runs
 
-All ran on a debug build of `03c87b72`, on six cores that a full CI also used. The machine's load average was 65 to 215, so **every run was starved**.
+All ran on a debug build of `03c87b72`, on six cores that a full CI also used. The machine's load average was 50 to 215, so **every run was starved**.
 
 | theme and seed | verdict |
 | --- | --- |
@@ -39,7 +39,8 @@ All ran on a debug build of `03c87b72`, on six cores that a full CI also used. T
 | `counting` 1107002 | All 90 checks held, on 57,266 calls. A bare majority with a wiped plant could not retire the rest, and both wiped nodes refused `backup`. |
 | `budgets-restores` 731009, first try | No verdict. The runner gave up on a `restore` after 90 s. The same restore took 8 s by itself. One barrier had missed its 25 s. |
 | `budgets-restores` 731009, second try | Judged in 6 minutes, on 189,814 calls. **It failed five checks,** which are traced below. None is a loss or a wrong answer. |
-| `budgets-members` 1107003, with 15 s of faults | No verdict. It was still playing after 13 minutes, beside the run above. |
+| `budgets-members` 1107003, with 15 s of faults | It played for 826 s beside the run above, and had not been judged when this was written. |
+| `lots` 1107004, with 20 s of faults | All 93 checks held, on 17,096 calls. |
 
 | what 731009 broke | cause | now |
 | --- | --- | --- |
@@ -53,4 +54,4 @@ The last three were the checker's faults, and hold on the same record now.
 
 731009 draws many rounds, and its load alone fills six cores with a debug build. In the end a `replay` of one shop part, an export of 2 to 3 MB, took over 20 s.
 
-The first two records caught 33 of the 34 violations in `planted_rules.py`. The one about a lot's export needs a record with lots.
+Between them, the records of `restores`, `counting` and `lots` caught all 34 violations in `planted_rules.py`.

@@ -33,4 +33,6 @@ def for_each_part(judge: Judge, parts: Iterable[str], work: Work) -> None:
             judge.cases += cases
             for check, reasons in broken.items():
                 judge.broken[check] += reasons
+        pool.close()  # Otherwise the workers get SIGTERM, which run.py takes for an operator's stop.
+        pool.join()
     INHERITED.pop()
