@@ -55,9 +55,13 @@ But laws 6 change no status, so both now carry the last number that did. For the
 
 The first rule was "an old tablet has called within seven days". A wrong guess was that plants would know that. An old plant keeps no
 contacts, so just after an upgrade no tablet has ever called. Now every tablet that is not known to be new is in the way, until each plant
-has watched for seven days. A plant that is rolled back watches nothing and leaves no sign of that, so the other plants note
-when they last saw it old. The test with the real program then found tablets that had only fetched, and were in no history. So
+has watched for seven days. The test with the real program then found tablets that had only fetched, and were in no history. So
 `schema` also takes the tablets from the fleet's folder.
+
+A plant that is rolled back watches nothing. At first the other plants noted when they last saw it old. But with the real program, a
+rollback that no upgraded plant met went unnoticed, and finalising passed beside an old tablet. The old program does leave one sign:
+its start removes every file `temporary.*`. So a plant keeps an empty file of such a name, and begins its seven days again if that is gone, or if its
+store is a copy. A tablet can be rolled back too, so it counts as new only by a call that is later than every plant's gap.
 
 Contacts are one file, and not a note. All notes share the manifest, which commits wait for, and 6,000 contacts take some 400 kB.
 
@@ -65,6 +69,7 @@ Contacts are one file, and not a note. All notes share the manifest, which commi
 
 `init` seals the decree as its root's first pack, and each enrolment carries that pack. A mark in the root's enrolment would have
 needed no pack, but would have been a second way to be finalised. Three places took "no chain at all" for "a new store", and now leave the root's chain out.
+The node's folder keeps the pack. When the first start used it up, a wiped tablet read by laws 5 until its next sync.
 
 ## Leaks that the rolling cases catch
 
@@ -73,6 +78,10 @@ needed no pack, but would have been a second way to be finalised. Three places t
 | An export always has the newest version. | The old program refused each export as "of an unknown version". |
 | A tablet tells old plants its version, in a message that they cannot skip. | The upgraded tablet's sync with an old plant got 502. |
 
-With contacts saved and versions told, two of the simulator's first 179 tests failed: a plant fetched 148% of a backlog, and a full
-tablet did not free its disk. Each further job or message changes what a seed plays, and both pass again without them. Neither was
-traced. The simulator now runs without contacts, so that its marked seeds still show their bugs.
+## The simulator runs what the product runs
+
+At first the simulator neither saved contacts nor told versions, since two of its tests failed with them. That switch hid three faults:
+
+- [A full tablet never freed its disk](bugs/full-tablet-never-reads-its-last-runs.md).
+- [A plant fetched 148% of a backlog](bugs/short-catch-up-passes-for-a-flood.md).
+- An empty sync took 514 bytes, where 500 are allowed. A tablet now tells each plant its version once in each start.

@@ -6,7 +6,6 @@ The root key is offline, and the plants' clocks are moved on by days. Afterwards
 # needs: earlier releases
 # run: rolling
 
-import contextlib
 import json
 from collections.abc import Iterator
 
@@ -73,14 +72,17 @@ def scenario(fleet: Fleet, _: Release) -> Iterator[str]:
     clock.set(6 * DAY_S)
     yield from refuses(finalise(fleet, first), "with a release before 0.3.0", old)
 
-    # It may have called the third plant while that was rolled back.
+    # Either tablet may have called the third plant while that was rolled back, and no other plant saw that.
     clock.set(8 * DAY_S)
-    for program in (OLD.running(), contextlib.nullcontext()):
-        stop(third)
-        with program:
-            third.start(first, second, env=clock.env)
-    twin.until(lambda: "not answered" not in finalise(fleet, first), "the third plant answers")
-    yield from refuses(finalise(fleet, first), "under seven days", old)
+    stop(*plants)
+    with OLD.running():
+        stop(third.start(ready=False, env=clock.env))
+    for plant in plants:
+        plant.start(*(other for other in plants if other is not plant), ready=False, env=clock.env)
+    twin.until(lambda: all(it["build"] == "new" for it in json.loads(first.call("GET", "builds"))["plants"]), "links")
+    yield from refuses(ended := finalise(fleet, first), "under seven days", old)
+    if upgraded.data.name not in ended:
+        yield f"a tablet passes for upgraded by a call from before a plant's rollback: {ended}"
 
     builds, decree = fleet.root / "builds.json", fleet.root / "decree"
     offline = ["schema", fleet.root / "fleet", 6, "--output", decree]

@@ -73,14 +73,17 @@ pub(super) struct Readiness<'a> {
     plants: &'a [PlantBuild],
     /// Those that have called lately with an old build.
     old: Vec<&'a TabletContact>,
-    /// Those that may have, since they are not known to be upgraded, and some plant has not kept its contacts for long enough.
+    /// Those that may have, while some plant kept no contacts, and have not called with a new build since.
     doubted: Vec<&'a TabletContact>,
 }
 
 impl<'a> Readiness<'a> {
     pub fn of(roll_call: &'a RollCall) -> Readiness<'a> {
-        let not_new = roll_call.tablets.iter().filter(|tablet| tablet.build != Build::New);
-        let (old, mut doubted): (_, Vec<_>) = not_new.partition(|it| it.silent_ms.is_some_and(|ms| ms < LATELY_MS));
+        // A tablet may have been rolled back too, and have called a plant that kept no contacts then.
+        let all_watched_ms = roll_call.plants.iter().filter_map(|plant| plant.watched_ms).min();
+        let is_upgraded = |it: &TabletContact| it.build == Build::New && it.silent_ms <= all_watched_ms;
+        let is_old = |it: &&TabletContact| it.build == Build::Old && it.silent_ms.is_some_and(|ms| ms < LATELY_MS);
+        let (old, mut doubted): (_, Vec<_>) = roll_call.tablets.iter().filter(|it| !is_upgraded(it)).partition(is_old);
         if roll_call.plants.iter().all(|plant| plant.watched_ms.is_some_and(|ms| ms >= LATELY_MS)) {
             doubted.clear();
         }
@@ -156,6 +159,7 @@ mod tests {
         };
         let tablets = [
             ("upgraded", Build::New, Some(0)),
+            ("upgraded earlier", Build::New, Some(3)),
             ("in use", Build::Old, Some(6)),
             ("shelved", Build::Old, Some(7)),
             ("unheard", Build::Unknown, None),
@@ -177,5 +181,10 @@ mod tests {
     fn a_silent_tablet_is_out_of_the_way_only_once_every_plant_has_watched_for_seven_days() {
         assert_eq!(in_the_way([7, 30]), ["in use"]);
         assert_eq!(in_the_way([6, 30]), ["in use", "shelved", "unheard"]);
+    }
+
+    #[test]
+    fn a_tablet_counts_as_upgraded_only_if_every_plant_has_watched_since_its_last_call() {
+        assert_eq!(in_the_way([2, 30]), ["in use", "upgraded earlier", "shelved", "unheard"]);
     }
 }

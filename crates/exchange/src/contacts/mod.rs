@@ -1,7 +1,5 @@
 //! When each tablet last called this plant, with which build, and why it was last refused.
 //!
-//! It also keeps when each other plant last ran an old build, since that plant kept no contacts then.
-//!
 //! A plant saves these *contacts* in one small file, and no call waits for that. A crash loses the last half minute of
 //! contacts, or the last two seconds if they showed a new tablet, another build or another refusal.
 
@@ -13,12 +11,12 @@ pub use roll_call::{Build, PlantBuild, RollCall, TabletContact, TabletRefusal};
 pub(crate) use roll_call::{Presence, RollCalls};
 
 use crate::link::Link;
-use crate::{Class, Host, Node};
-use std::collections::BTreeMap;
+use crate::{Class, Host, Node, STANDING_NOTE};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Role, WriterId, cbor_struct};
-use twinlaw_store::{read_file, replace_file};
+use twinlaw_store::{Disk, NO_ROLLBACK_FILE, read_file, replace_file};
 
 pub(crate) const VERSION: &str = env!("CARGO_PKG_VERSION");
 const FILE: &str = "contacts";
@@ -31,7 +29,6 @@ const REASON_CHARS_MAX: usize = 400;
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Contact {
     name: String,
-    is_plant: bool,
     /// By the plant's wall clock, as is the time of a refusal.
     at_ms: i64,
     is_old: bool,
@@ -39,7 +36,7 @@ pub(crate) struct Contact {
     version: Option<String>,
     refusal: Option<(i64, String)>,
 }
-cbor_struct!(Contact { name, is_plant, at_ms, is_old, version, refusal });
+cbor_struct!(Contact { name, at_ms, is_old, version, refusal });
 
 struct Saved {
     since_ms: i64,
@@ -47,44 +44,71 @@ struct Saved {
 }
 cbor_struct!(Saved { since_ms, contacts });
 
+impl Saved {
+    /// The mark comes last, since it vouches for `since_ms`.
+    fn write(&self, disk: &dyn Disk) -> twinlaw_store::Result<()> {
+        replace_file(disk, FILE, &self.to_cbor())?;
+        if disk.open(NO_ROLLBACK_FILE).is_err() {
+            disk.create(NO_ROLLBACK_FILE)?;
+            disk.sync_folder()?;
+        }
+        Ok(())
+    }
+}
+
 pub(crate) struct Contacts {
-    /// When this plant's disk began to keep them. Nothing is known of an earlier call.
+    /// Since when this plant has kept them without a gap. An earlier call may be missing.
     since_ms: i64,
     contacts: BTreeMap<WriterId, Contact>,
     /// How long after the last save the next one is due. None if nothing has changed.
     save_after_ms: Option<u64>,
     saved_ms: Option<u64>,
-    /// See [`Exchange::keep_contacts`](crate::Exchange::keep_contacts).
-    pub are_kept: bool,
     is_saving: bool,
     saves: u64,
     /// The number of the last save that was written, so that a job cannot overwrite the save of a stop.
     written: Arc<Mutex<u64>>,
+    /// At a tablet: the plants that have had its version since its start. An empty sync has no room to repeat it.
+    told: BTreeSet<WriterId>,
 }
 
 impl Contacts {
-    /// A file that cannot be read is as none, and the plant then claims to know of no earlier call.
+    /// A file that cannot be read is as none, and the plant then claims to know of no earlier call. A store that was
+    /// put back from a copy has a gap, and so has one on which an old build has run.
     pub fn load(node: &Node) -> Contacts {
-        let bytes = (node.role() == Role::Plant).then(|| read_file(&*node.host().disk(), FILE).ok()?).flatten();
+        let (disk, is_plant) = (node.host().disk(), node.role() == Role::Plant);
+        let bytes = is_plant.then(|| read_file(&*disk, FILE).ok()?).flatten();
         let saved = bytes.and_then(|bytes| Saved::from_cbor(&bytes).ok());
-        let save_after_ms = (saved.is_none() && node.role() == Role::Plant).then_some(NEWS_SAVE_MS);
-        let Saved { since_ms, contacts } = saved.unwrap_or(Saved { since_ms: node.wall_ms(), contacts: Vec::new() });
-        let (are_kept, saved_ms, is_saving, saves, written) = Default::default();
+        let has_no_gap = |_: &i64| node.host().note(STANDING_NOTE).is_some() && disk.open(NO_ROLLBACK_FILE).is_ok();
+        let since_ms = saved.as_ref().map(|saved| saved.since_ms).filter(has_no_gap);
+        let save_after_ms = (is_plant && since_ms.is_none()).then_some(NEWS_SAVE_MS);
+        let (saved_ms, is_saving, saves, written, told) = Default::default();
         Contacts {
-            since_ms,
-            contacts: BTreeMap::from_iter(contacts),
+            since_ms: since_ms.unwrap_or(node.wall_ms()),
+            contacts: BTreeMap::from_iter(saved.into_iter().flat_map(|saved| saved.contacts)),
             save_after_ms,
             saved_ms,
-            are_kept,
             is_saving,
             saves,
             written,
+            told,
         }
     }
 
     /// The peer on this link is in contact now.
     pub fn on_heard(&mut self, node: &Node, link: &Link) {
         self.change(node, link, |_| {});
+    }
+
+    pub fn on_ended(&mut self, node: &Node, link: &Link) {
+        self.on_heard(node, link);
+        self.told.extend((link.greeted && self.owes_version(node, link)).then(|| link.peer.id()));
+    }
+
+    /// An old plant would end a link on which an unknown message came before it had answered the hello.
+    pub fn owes_version(&self, node: &Node, link: &Link) -> bool {
+        (node.role(), link.peer.role()) == (Role::Tablet, Role::Plant)
+            && !link.ends.is_old
+            && !self.told.contains(&link.peer.id())
     }
 
     pub fn on_version(&mut self, node: &Node, link: &Link, version: &str) {
@@ -97,14 +121,13 @@ impl Contacts {
     }
 
     fn change(&mut self, node: &Node, link: &Link, change: impl FnOnce(&mut Contact)) {
-        let is_plant = link.peer.role() == Role::Plant;
-        if node.role() != Role::Plant || (is_plant && !link.ends.is_old) {
+        if (node.role(), link.peer.role()) != (Role::Plant, Role::Tablet) {
             return;
         }
         let contact = self.contacts.entry(link.peer.id()).or_default();
         let before = contact.clone();
         link.peer.name().clone_into(&mut contact.name);
-        (contact.is_plant, contact.at_ms, contact.is_old) = (is_plant, node.wall_ms(), link.ends.is_old);
+        (contact.at_ms, contact.is_old) = (node.wall_ms(), link.ends.is_old);
         contact.version.take_if(|_| link.ends.is_old);
         change(contact);
         let after_ms = if contact.news() == before.news() { TIMES_SAVE_MS } else { NEWS_SAVE_MS };
@@ -118,7 +141,7 @@ impl Contacts {
 
     pub fn sweep(&mut self, node: &mut Node) {
         let is_due = |after_ms| self.saved_ms.is_none_or(|saved_ms| node.now_ms() >= saved_ms + after_ms);
-        if !self.are_kept || self.is_saving || !self.save_after_ms.is_some_and(is_due) {
+        if self.is_saving || !self.save_after_ms.is_some_and(is_due) {
             return;
         }
         self.is_saving = true;
@@ -149,7 +172,7 @@ impl Contacts {
                 return true;
             }
             *written = number;
-            let outcome = replace_file(&*host.disk(), FILE, &saved.to_cbor());
+            let outcome = saved.write(&*host.disk());
             outcome.inspect_err(|error| tracing::debug!(%error, "could not save the tablets' contacts")).is_ok()
         }
     }

@@ -52,7 +52,7 @@ pub struct PlantBuild {
     pub writer: WriterId,
     pub build: Build,
     pub version: Option<String>,
-    /// For how long it has kept its tablets' contacts, with no rollback that another plant has seen.
+    /// For how long it has kept its tablets' contacts, since its last rollback, wipe or restore.
     pub watched_ms: Option<u64>,
 }
 
@@ -90,8 +90,6 @@ struct Gathering {
     asked: BTreeSet<LinkId>,
     plants: BTreeMap<WriterId, PlantBuild>,
     tablets: BTreeMap<WriterId, TabletContact>,
-    /// Plants that were seen with an old build, and how long ago.
-    were_old: Vec<(WriterId, u64)>,
     reply: Reply<RollCall>,
 }
 
@@ -116,11 +114,7 @@ impl Gathering {
         if is_last && plant.build != Build::Old {
             (plant.build, plant.version, plant.watched_ms) = (Build::New, Some(version), Some(ago_ms(since_ms)));
         }
-        for (writer, Contact { name, is_plant, at_ms, is_old, version, refusal }) in contacts {
-            if is_plant {
-                self.were_old.push((writer, ago_ms(at_ms)));
-                continue;
-            }
+        for (writer, Contact { name, at_ms, is_old, version, refusal }) in contacts {
             let tablet = self.tablets.entry(writer).or_insert_with(|| TabletContact::unheard(&name, writer));
             if tablet.silent_ms.is_none_or(|silent_ms| ago_ms(at_ms) < silent_ms) {
                 (tablet.silent_ms, tablet.plant) = (Some(ago_ms(at_ms)), Some(plant.name.clone()));
@@ -136,9 +130,6 @@ impl Gathering {
     }
 
     fn end(mut self, node: &Node) {
-        for (plant, ago_ms) in self.were_old {
-            self.plants.entry(plant).and_modify(|it| it.watched_ms = it.watched_ms.min(Some(ago_ms)));
-        }
         let log = node.snapshot();
         for tablet in log.enrolments().filter(|it| it.role() == Role::Tablet) {
             self.tablets.entry(tablet.id()).or_insert_with(|| TabletContact::unheard(tablet.name(), tablet.id()));
@@ -180,7 +171,6 @@ impl RollCalls {
             asked: BTreeSet::new(),
             plants,
             tablets: BTreeMap::new(),
-            were_old: Vec::new(),
             reply,
         };
         own.into_iter().for_each(|page| gathering.add(node.me(), page));

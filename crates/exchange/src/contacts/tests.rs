@@ -19,7 +19,6 @@ fn saves_after(bench: &mut Bench, duration_ms: u64) -> usize {
 fn news_is_saved_soon_and_mere_calls_share_a_later_save() {
     let mut bench = Bench::new(Role::Plant);
     let link = bench.link(Role::Tablet);
-    bench.with(|contacts: &mut Contacts, _| contacts.are_kept = true);
     assert_eq!(saves_after(&mut bench, 0), 1);
     (0..6_000).for_each(|_| hear(&mut bench, link, Contacts::on_heard));
     assert_eq!([TIMES_SAVE_MS - 1, 1].map(|ms| saves_after(&mut bench, ms)), [0, 1]);
@@ -68,4 +67,17 @@ fn a_roll_call_takes_each_tablets_latest_contact_whatever_the_plants_clocks_say(
     assert_eq!(Vec::from_iter(plants.iter().map(|it| it.build)), [Build::New, Build::New, Build::New, Build::Unknown]);
     let tablets = Vec::from_iter(tablets.iter().map(|it| (it.build, it.silent_ms, it.plant.as_deref())));
     assert_eq!(tablets, [(Build::New, Some(20), Some("peer-4"))]);
+}
+
+#[test]
+fn a_plant_vouches_for_no_time_before_a_rollback_or_a_copy() {
+    let mut bench = Bench::new(Role::Plant);
+    bench.with(|contacts: &mut Contacts, _| contacts.since_ms -= 5_000);
+    saves_after(&mut bench, 0);
+    let watched_ms = |bench: &mut Bench| bench.node().wall_ms() - Contacts::load(bench.node()).since_ms;
+    assert_eq!(watched_ms(&mut bench), 0, "a copy has no standing");
+    bench.node().host().set_note(STANDING_NOTE, &[]).unwrap();
+    assert_eq!(watched_ms(&mut bench), 5_000);
+    bench.node().host().disk().remove(NO_ROLLBACK_FILE).unwrap();
+    assert_eq!(watched_ms(&mut bench), 0);
 }

@@ -12,12 +12,6 @@ impl Exchange {
         self.roll_calls.begin(&mut self.node, own, self.roster.others(), reply);
     }
 
-    /// From now on a plant saves its contacts, and a tablet tells plants its version. The simulator does without both, since
-    /// they bear on no answer, and each further job or message would change what all its recorded seeds play.
-    pub fn keep_contacts(&mut self) {
-        self.contacts.are_kept = true;
-    }
-
     /// Call this last before a stop. It blocks.
     pub fn save_contacts(&mut self) {
         self.contacts.save_now(&self.node);
@@ -29,13 +23,9 @@ impl Exchange {
         }
     }
 
-    /// It goes with the hello. An old plant would end a link on which an unknown message came before it had answered that.
+    /// It goes with the hello.
     pub(super) fn tell_version(&mut self, id: LinkId) {
-        let link = &self.node.links[&id];
-        if (self.node.role, link.peer.role()) == (Role::Tablet, Role::Plant)
-            && !link.ends.is_old
-            && self.contacts.are_kept
-        {
+        if self.contacts.owes_version(&self.node, &self.node.links[&id]) {
             self.node.send(id, &Message::Version(VERSION.to_owned()));
         }
     }

@@ -148,6 +148,10 @@ impl Exchange {
                 let purpose = Purpose::Stream { tips, everything, shelve };
                 let transfer = self.downloads.open_chains(&mut self.node, id, chains, false, purpose);
                 self.fetch.wants.claim(writers, transfer, id, None);
+                // A mate that is catching up itself may answer before the next sweep has seen that this plant lags.
+                if self.node.link(id).is_some_and(|link| link.behind.is_catching_up()) {
+                    self.sweep_lag();
+                }
             }
         }
     }

@@ -40,7 +40,7 @@ impl Exchange {
             }
             return;
         };
-        self.contacts.on_heard(&self.node, &link);
+        self.contacts.on_ended(&self.node, &link);
         if !link.once && !link.is_referred && !reason.ends_with(crate::dial::OWN_ADDRESS) {
             tracing::info!(peer = link.peer.name(), reason, "link ended");
         }

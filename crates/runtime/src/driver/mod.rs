@@ -136,7 +136,6 @@ impl Runtime {
         if let Some(plant) = core.plant() {
             plant.set_clock(started);
         }
-        core.exchange().keep_contacts();
         let (orders, turn) = (Arc::<Orders>::default(), Arc::<Turn>::default());
         let driver =
             Driver { core, started, network, orders: orders.clone(), turn: turn.clone(), listeners: listeners.clone() };

@@ -3,7 +3,7 @@
 //! A backup has the node's files under `data/`, and beside it a manifest that is written last.
 
 use super::files::{self, API_PEMS, API_TOKEN, ENROLMENT};
-use super::{DataFolder, FolderError, spare};
+use super::{DataFolder, FolderError, first_decree, spare};
 use crate::{BackedUp, Code, Error, Replica, Result};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
@@ -22,7 +22,7 @@ const DATA: &str = "data";
 pub const TOKENS: &str = "tokens";
 pub const SUSPENDED: &str = "suspended";
 /// What a backup takes from the data folder as it lies. The store is copied by the replica, which can hold it still.
-const SETTINGS: [&str; 6] = [files::KEY, ENROLMENT, API_TOKEN, TOKENS, API_PEMS[0], API_PEMS[1]];
+const SETTINGS: [&str; 7] = [files::KEY, ENROLMENT, first_decree::FILE, API_TOKEN, TOKENS, API_PEMS[0], API_PEMS[1]];
 
 /// Told a stage, how much of it is done, and of what total (0 if that is not known).
 pub type Report<'a> = &'a dyn Fn(&str, u64, u64);

@@ -1,5 +1,5 @@
 //! A new fleet is finalised from its start. The first pack of its root's chain has that decree, and each enrolment carries the
-//! pack to the node's first start.
+//! pack to the node's folder. The pack stays there, so that a wiped node goes by the same formats and laws.
 //!
 //! A fleet that is finalised later has no such file, since enrolling must not hand on a decree that no plant has received.
 
@@ -11,7 +11,7 @@ use std::{fs, io};
 use twinlaw_history::Pack;
 use twinlaw_store::Source;
 
-/// In a fleet's folder, and in a node's until its store has the decree.
+/// In a fleet's folder, and in each node's.
 pub(super) const FILE: &str = "first-decree";
 
 pub(super) fn read(folder: &Path) -> Result<Option<Vec<u8>>, FolderError> {
@@ -27,11 +27,14 @@ pub(super) fn leave(folder: &Path, pack: Option<&[u8]>) -> Result<(), FolderErro
 
 /// A node that cannot do this gets the decree from its first peer, and writes the earlier formats until then.
 pub(super) fn admit(folder: &Path, replica: &Replica) {
+    if replica.store().snapshot().is_finalised() {
+        return;
+    }
     let admit = || -> crate::Result<()> {
         let Some(bytes) = read(folder)? else { return Ok(()) };
         let pack = Pack::parse(bytes.into(), replica.identity().fleet())?;
         replica.admit(&[Arc::new(replica.store().verify_packs([&pack], Source::Peer)?)])?;
-        Ok(fs::remove_file(folder.join(FILE)).map_err(FolderError::at(folder))?)
+        Ok(())
     };
     admit().unwrap_or_else(|error| tracing::warn!(%error, "could not take in the fleet's first decree"));
 }

@@ -410,3 +410,17 @@ fn a_plant_that_takes_a_tablets_name_has_lost_nothing() {
     let plant = fleet.enrol_node(&scratch.path().join("lyon"), key(2), "lyon", Role::Plant).unwrap();
     assert_eq!(plant.open_replica().unwrap().provenance(), crate::Provenance::New);
 }
+
+#[test]
+fn a_node_of_a_new_fleet_stays_finalised_through_a_wipe_even_after_a_restore() {
+    let scratch = tempfile::tempdir().unwrap();
+    let path = |name: &str| scratch.path().join(name);
+    let fleet = FleetFolder::create(&path("fleet"), key(0)).unwrap();
+    let data = fleet.enrol_node(&path("data"), key(1), "bay", Role::Tablet).unwrap();
+    data.back_up(&data.open_replica().unwrap(), &path("backup"), &|_, _, _| {}).unwrap();
+    DataFolder::restore(&path("backup"), &path("restored"), &|_, _, _| {}).unwrap();
+    for data in [data, DataFolder::open(&path("restored")).unwrap()] {
+        std::fs::remove_dir_all(data.store_path()).unwrap();
+        assert_eq!(data.open_replica().unwrap().laws(), twinlaw_laws::Laws::NEWEST);
+    }
+}

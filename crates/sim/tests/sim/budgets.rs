@@ -391,20 +391,23 @@ fn synced_after_a_wipe() -> (World, NodeId, NodeId) {
     }
     crate::forgetting::wipe(&mut world, tablet);
     world.sync(tablet, plants[0]).unwrap();
-    world.run_for(30_000);
     (world, plants[0], tablet)
 }
 
 #[test]
 #[should_panic = "over its budget"]
 fn it_stays_within_its_budget_while_it_gets_its_loads_back() {
-    let (world, _, tablet) = synced_after_a_wipe();
-    assert!(world.disk(tablet).used_bytes() <= BUDGET_BYTES, "over its budget");
+    let (mut world, _, tablet) = synced_after_a_wipe();
+    for waited_ms in [0, 30_000] {
+        world.run_for(waited_ms);
+        assert!(world.disk(tablet).used_bytes() <= BUDGET_BYTES, "over its budget");
+    }
 }
 
 #[test]
 fn it_lets_go_of_the_loads_that_it_got_back_at_its_next_sync() {
     let (mut world, plant, tablet) = synced_after_a_wipe();
+    world.run_for(30_000);
     world.sync(tablet, plant).unwrap();
     world.run_for(30_000);
     assert!(world.disk(tablet).used_bytes() <= BUDGET_BYTES);

@@ -121,7 +121,8 @@ fn what_is_stuck_is_read_from_the_shelf_again_if_its_staged_copy_is_damaged() {
     fleet.hand_over(fleet.tablet, south);
     fleet.world.run_for(5_000);
     let disk = fleet.world.disk(south);
-    let staged = Vec::from_iter(disk.list().unwrap().into_iter().filter(|name| name.starts_with("temporary")));
+    let is_staged = |name: &String| name.starts_with("temporary") && name != twinlaw_store::NO_ROLLBACK_FILE;
+    let staged = Vec::from_iter(disk.list().unwrap().into_iter().filter(is_staged));
     assert_eq!(staged.len(), 2, "the shift, and the lane that it builds on");
     staged.iter().for_each(|name| disk.flip_bit(name, 8 * (disk.open(name).unwrap().size_bytes().unwrap() - 20)));
     fleet.world.restart(fleet.west);

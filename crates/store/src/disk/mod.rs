@@ -18,6 +18,7 @@ pub use reserving::{Reserving, Share};
 pub(crate) use small::overwrite_file;
 pub use small::{read_file, replace_file};
 pub use stand_in::StandIn;
+pub use temporary::NO_ROLLBACK_FILE;
 pub(crate) use temporary::{PREFIX as TEMPORARY_PREFIX, Temporaries, Temporary};
 pub use unreadable::is_unreadable;
 pub(crate) use unreadable::{PAGE_BYTES, SECTOR_BYTES, read_or_zeros};

@@ -7,6 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub(crate) const PREFIX: &str = "temporary.";
+/// An empty file that a start of this release spares. Earlier releases remove it with the others, and leave no other sign
+/// that they have run on the folder.
+pub const NO_ROLLBACK_FILE: &str = "temporary.no-rollback";
 
 /// Hands out the temporary files of one folder.
 pub(crate) struct Temporaries {
@@ -19,7 +22,7 @@ pub(crate) struct Temporaries {
 impl Temporaries {
     /// Removes those that an earlier process left.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Temporaries> {
-        for name in disk.list()?.iter().filter(|name| name.starts_with(PREFIX)) {
+        for name in disk.list()?.iter().filter(|name| name.starts_with(PREFIX) && *name != NO_ROLLBACK_FILE) {
             disk.remove(name)?;
         }
         Ok(Temporaries { disk, next: AtomicU64::new(0), litter: Mutex::default() })

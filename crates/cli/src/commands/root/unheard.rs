@@ -48,8 +48,8 @@ fn unheard(chain: &[Pack], holdings: &Holdings<'_>) -> Result<Vec<Decree>> {
     let (mut unheard, mut heard_roots) = (Vec::new(), BTreeSet::new());
     for pack in chain.iter().rev() {
         let Some(seal) = pack.seal().filter(|seal| !heard_roots.contains(&seal.writer)) else { continue };
-        // With no frontier, nothing shows that it is held.
-        if !matches!(holdings, Holdings::Unknown) && !holdings.of(seal.writer, Some(seal.tip().id))?.tips.is_empty() {
+        // With no frontier, or at a plant of an earlier release, nothing shows that it is held.
+        if holdings.of(seal.writer, Some(seal.tip().id)).is_ok_and(|held| !held.tips.is_empty()) {
             heard_roots.insert(seal.writer);
             continue;
         }

@@ -13,6 +13,8 @@ const STATING_SCHEMA: u64 = 4;
 pub(super) struct Choice {
     pub me: WriterId,
     pub lanes: HashSet<String>,
+    /// Those of them that stay whatever plants assure.
+    in_use: HashSet<String>,
     /// The tablet's own packs stay as they are from here on. No shift has packs on both sides.
     pub own_from: LogPosition,
     /// The size of the last shift with its photos, if that stays only because the chain must end in a pack that is held.
@@ -30,6 +32,8 @@ pub(super) struct Tally {
     pub freed_bytes: u64,
     /// About how much stays for want of an assurance.
     pub doubted_bytes: u64,
+    /// How much of that will stay all the same.
+    pub doubted_in_use_bytes: u64,
     pub kept_bytes: u64,
 }
 
@@ -51,8 +55,8 @@ impl Choice {
         recent: LogPosition,
     ) -> Result<Choice> {
         let roots = log.enrolments().filter(|it| it.role() == Role::Root).map(|root| root.id());
-        let mut choice =
-            Choice { me, lanes, own_from: log.floor_position(), spare_shift_bytes: 0, chains: roots.collect(), doubts };
+        let (in_use, own_from) = (lanes.clone(), log.floor_position());
+        let mut choice = Choice { me, lanes, in_use, own_from, spare_shift_bytes: 0, chains: roots.collect(), doubts };
         choice.keep_chains(log)?;
         for pack in log.scan() {
             let (at, pack) = pack.and_then(|(at, bytes)| Ok((at, Pack::parse(bytes, log.fleet())?)))?;
@@ -108,9 +112,11 @@ impl Choice {
         let mut tally = Tally::default();
         for pack in log.scan() {
             let (at, pack) = pack.and_then(|(at, bytes)| Ok((at, Pack::parse(bytes, log.fleet())?)))?;
-            let (mut runs, mut kept, mut doubted, mut drops_own) = (0, 0, 0, false);
+            let (mut runs, mut kept, mut doubted, mut in_use, mut drops_own) = (0, 0, 0, 0, false);
             pack.skim(|writer, part, _| {
-                (runs, doubted) = (runs + 1, doubted + u64::from(self.doubts.has_writer(writer, at)));
+                let is_doubted = self.doubts.has_writer(writer, at);
+                (runs, doubted) = (runs + 1, doubted + u64::from(is_doubted));
+                in_use += u64::from(is_doubted && self.in_use.contains(part));
                 if self.lanes.contains(part) {
                     kept += 1;
                 } else {
@@ -127,7 +133,8 @@ impl Choice {
             }
             names.sort_in_if_many()?;
             if self.doubts.is_unread(at) || self.doubts.has_photo_in(at) {
-                (runs, kept, doubted) = (1, 1, 1);
+                runs = runs.max(1);
+                (kept, doubted) = (runs, runs);
             } else if runs == 0 {
                 // Enrolments and plans are copied apart from their packs.
                 if pack.seal().is_none() && !matches!(pack.first_item()?, Some(Item::Photo(_))) {
@@ -140,6 +147,7 @@ impl Choice {
             tally.packs.extend((kept > 0).then_some(at));
             tally.kept_bytes += share(kept);
             tally.doubted_bytes += share(doubted);
+            tally.doubted_in_use_bytes += share(in_use);
             tally.freed_bytes += share(runs - kept);
         }
         self.count_cited_photos(log, tally)

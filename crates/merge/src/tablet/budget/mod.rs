@@ -95,6 +95,10 @@ pub(crate) struct Look {
     pub draft: Option<Result<Box<Draft>, Obstacle>>,
 }
 
+fn is_nearly_spent(used_bytes: u64, budget_bytes: u64) -> bool {
+    used_bytes > budget_bytes / 4 * 3
+}
+
 impl Tablet {
     /// Writes down what has been `assured`, and drafts a smaller log if that is due. It holds up no call.
     ///
@@ -116,8 +120,8 @@ impl Tablet {
         }
         let mut claims = Claims::load(&*self.disk, &log);
         claims.close(assured);
-        // A few unread runs can keep large lanes.
-        let least_bytes = if used_bytes > budget_bytes { 1 } else { budget_bytes / LOOKS_IN_A_BUDGET };
+        // A few unread runs can keep large lanes, and a log that has filled its disk grows no further.
+        let least_bytes = if is_nearly_spent(used_bytes, budget_bytes) { 1 } else { budget_bytes / LOOKS_IN_A_BUDGET };
         let has_grown = log.position().0 - claims.read.0 >= least_bytes;
         if has_grown {
             claims.read_on(&log)?;
@@ -161,7 +165,7 @@ impl Tablet {
         let (store, me, doubts) = (self.store(), self.identity.id(), claims.doubts());
         let (start, end) = (log.floor_position(), log.position());
         // Each new log costs a copy of all that stays. That is worth less gain the closer the budget is.
-        let least_bytes = (end.0 - start.0) / if used_bytes > budget_bytes / 4 * 3 { 8 } else { 3 };
+        let least_bytes = (end.0 - start.0) / if is_nearly_spent(used_bytes, budget_bytes) { 8 } else { 3 };
         let Some(in_use) = self.parts_in_use(super::overlay::journal_of(&self.reader())) else {
             return Ok(Err(Obstacle::FollowsAll));
         };
@@ -176,7 +180,8 @@ impl Tablet {
         let mut names = names::Growing::new(log)?;
         let tally = choice.tally(log, &mut names)?;
         let staying_bytes = end.0 - start.0 - tally.freed_bytes;
-        self.keep_room_for_successor(staying_bytes.saturating_sub(tally.doubted_bytes), used_bytes);
+        let lasting_bytes = staying_bytes.saturating_sub(tally.doubted_bytes) + tally.doubted_in_use_bytes;
+        self.keep_room_for_successor(lasting_bytes, used_bytes);
         if tally.freed_bytes <= least_bytes {
             let causes = [
                 (tally.kept_bytes.saturating_sub(tally.doubted_bytes), Obstacle::InUse),
