@@ -140,9 +140,9 @@ impl Api {
         self.parse(&self.call("GET", "/v1/status", None, Bytes::new()).await?.body)
     }
 
-    /// Tries again while a `--peer` is silent. An earlier release has no such call, and founds its fleet by itself.
-    pub async fn found(&self, is_forced: bool) -> Result<()> {
-        self.call("POST", FOUND, None, json!({"force": is_forced}).to_string().into()).await.map(drop)
+    /// Tries again while a `--peer` is silent. False if the program is an earlier release, which has no such call.
+    pub async fn found(&self, is_forced: bool) -> Result<bool> {
+        self.call("POST", FOUND, None, json!({"force": is_forced}).to_string().into()).await.map(|it| it.found)
     }
 
     /// Saves patches, given as JSON Lines, and returns their ids. Sending them again with the same key saves nothing new.

@@ -164,7 +164,7 @@ impl Share {
         self.start_nodes().await?;
         // Before the start, so that plants make eras of the earlier history meanwhile.
         if self.host.plants.contains(&0) {
-            self.api(Node::Plant(0)).found(self.is_copied).await?;
+            self.found_fleet().await?;
         }
         self.say(format_args!("{} plants and {} tablets are running", self.host.plants.len(), self.host.tablets.len()));
         self.each(self.host.nodes(), |share, node| async move {

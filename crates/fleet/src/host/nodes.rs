@@ -124,6 +124,16 @@ impl Share {
         stream::iter(&self.host.tablets).map(start_tablet).buffer_unordered(2 * cores()).try_collect().await
     }
 
+    /// Founds the fleet at plant 0, which must be running on this host.
+    pub(super) async fn found_fleet(&self) -> Result<()> {
+        let is_founded = self.api(Node::Plant(0)).found(self.is_copied).await?;
+        if is_founded || self.is_copied || self.start_unix_ms().is_some() {
+            return Ok(());
+        }
+        // An earlier release founds a fleet by one start with `--start-alone`, which a copy has had already.
+        self.start_node(Launch { start_alone: true, ..self.nodes.kill(Node::Plant(0)) }).await
+    }
+
     /// A plant learns all others from any one. It is given two, so that it finds its way back with either gone.
     fn first_peers(&self, plant: u32) -> impl Iterator<Item = u32> {
         let known = if self.plan.first_port.is_some() { self.plan.shape.plants } else { plant };
