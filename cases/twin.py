@@ -88,8 +88,8 @@ class Node:
     ) -> "Node":
         self.launch(*peers, core=core, options=options, env=env)
         until(lambda: self.status()["ready"] or not ready, f"{self.data.name} starts")
-        if ready and self._founding:
-            self._founding.join(10)
+        if ready:
+            self.await_founding()
         return self
 
     def launch(
@@ -127,6 +127,11 @@ class Node:
             return True
 
         process.lives_until(is_answered, 600)
+
+    def await_founding(self) -> None:
+        """Waits a while for the operator's `found` at this plant, if that is under way."""
+        if self._founding:
+            self._founding.join(10)
 
     def found(self, force: bool = False) -> None:
         cli("found", "--data", self.data, *["--force"] * force)

@@ -12,7 +12,7 @@ questions is therefore the reference one: 40 machines of two cores, 18 of four f
 
 ## The runs
 
-Each is one run, on one set of machines, of `137c46c5` with the new generator. Its nodes do the work of `cb3e7c20`'s. The two took 135 core-hours.
+Each is one run, on one set of machines, of `137c46c5` with the new generator. Its nodes do the work of `cb3e7c20`'s. The two took 135 core-hours, and a first set of machines that lacked the build took 6.
 The whole reports, with a row for each plant, are [the reference shift's](reports/full-size-reference-shift.txt) and [the working day's](reports/full-size-working-day.txt).
 
 ```sh
