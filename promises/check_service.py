@@ -7,6 +7,7 @@ READY_LAG_S = 0.1
 CODES = {
     400: "bad-input wrong-role",
     401: "unauthorized",
+    403: "forbidden",
     404: "no-such-part no-such-photo",
     409: "basis-not-held key-reused may-be-recorded stale-cursor needs-force",
     422: "refused",
@@ -31,6 +32,9 @@ def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]]) -> bo
             return befell("flip") or any(f["node"] == error["node"] for f in judge.losses.of("wide"))
         case "archive-stalled":
             return judge.losses.archives_failed(error) or judge.losses.doubts_an_archive(error)
+        case "forbidden":
+            revokes = (it for it in judge.losses.of("revoke") if it["began"] < error["t1"])
+            return error["path"] == "/v1/found" and any(it["node"] == error["node"] for it in revokes)
         case "needs-force":
             harms = judge.losses.lost + judge.losses.of("clone")
             return any(it["node"].startswith("plant") and it["t"] < error["t1"] for it in harms)

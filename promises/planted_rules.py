@@ -202,6 +202,9 @@ BESIDE_RULES: dict[str, Callable[[Record], object]] = {
     "only found founds: a release": lambda r: first(r, "unfounded").update(release=200),
     "founds once": lambda r: first(r, "found", lambda it: not it["is_first"]).update(answer={"founded": True}),
     "founds once: a plant is left out": lambda r: first(r, "found")["answer"]["plants"].pop(),
+    "errors have a cause: found is forbidden": lambda r: first(r, "error").update(
+        node="tablet-bulk", path="/v1/found", problem="forbidden"
+    ),
     "force is for a disaster": force_beside_a_majority,
     "a majority changes": drop_from_a_list,
     "a majority changes: with a plant in doubt": lambda r: first(r, "retire-in-doubt").update(exit=0),
