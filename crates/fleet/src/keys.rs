@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
-use twinlaw_history::{Identity, Role, SecretKey};
+use twinlaw_history::{Formats, Identity, Item, Pack, Role, SecretKey, seal_suffix};
 
 use crate::workload::{Node, Workload};
 
@@ -20,6 +20,12 @@ impl<'a> Keys<'a> {
 
     pub fn node(&self, node: Node) -> Result<Identity> {
         self.enrol(&node.to_string(), if matches!(node, Node::Plant(_)) { Role::Plant } else { Role::Tablet })
+    }
+
+    /// The root's pack that finalises the fleet from its start, unless the shape leaves it unfinalised.
+    pub fn first_decree(&self) -> Result<Option<Pack>> {
+        let mut packs = seal_suffix(&self.root, None, vec![Item::Decree(Formats::FINALISED.decree())], false)?;
+        Ok(packs.pop().filter(|_| !self.workload.shape.unfinalised))
     }
 
     /// Each node that writes during a run, by its writer's id.

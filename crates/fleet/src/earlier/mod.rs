@@ -81,6 +81,9 @@ impl<'a> Earlier<'a> {
     pub fn fill_store(&self, path: &Path, threads: usize, mut progress: impl FnMut(u32) -> Result<()>) -> Result<()> {
         let options = Options::plant(self.plants[0].fleet(), self.workload.stream("index salt", &[]).u64(..));
         let store = Store::open(Arc::new(RealDisk::open(path)?), options)?;
+        if let Some(decree) = self.keys.first_decree()? {
+            store.admit(&store.verify_packs([&decree], Source::Peer)?)?;
+        }
         let mut admitted = 0;
         self.make(threads, |packs| {
             let (outcome, _) = store.admit(&store.verify_packs(&packs, Source::Peer)?)?;

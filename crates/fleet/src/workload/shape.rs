@@ -34,6 +34,9 @@ pub struct Shape {
     /// Start from those 6 plants and their load, without what the working day adds
     #[arg(long, conflicts_with_all = ["reference", "working_day", "rough_day"])]
     pub plain_twin: bool,
+    /// Leave the fleet as it is during an upgrade, so that it writes only what the last release reads
+    #[arg(long)]
+    pub unfinalised: bool,
     /// Plants in the fleet
     #[arg(long, default_value = "4", default_value_if("reference", "true", "40"))]
     #[arg(default_value_if("rough_day", "true", "9"), default_value_ifs(sized(Some("40"), "6")))]
