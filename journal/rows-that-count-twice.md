@@ -9,12 +9,14 @@ Such a load has no row marks. Its call was named by its instants, so tablets in 
 | option | verdict |
 | --- | --- |
 | Give its rows row marks | A patch with a row mark is a copy by no other test. It would never meet an earlier release's load, in any zone. |
-| Join calls by two names in the laws | It needs new laws in both programs, and links between copies have [chained before](rows-read-in-two-ways.md). |
 | Name the call by its local times, at once | While a fleet rolls, an old and a new tablet in one zone would count every such sheet twice. |
-| **The same, once the fleet is finalised** | Chosen. In UTC the name is the one that it always was. |
+| The same, once the fleet is finalised | Built first, and a mistake. Outside UTC a sheet counted twice across the finalising, and between an old and a new tablet. We thought that this case would die out, but tablets lag by months. A local time could also meet another sheet's instant. |
+| Keep the name, state a local name beside it, and write that run in schema 6 | Nearly every measuring machine's report has its time in its head, so old tablets would lose nearly every list. |
+| The same in schema 5, joined under laws 5 | `cb3e7c20` would read one frontier differently under the same number of the laws. |
+| **The same in schema 5, joined under laws 6** | Chosen. Loads in one zone are one call in every release. Links between copies have [chained before](rows-read-in-two-ways.md), so each call has only its least local name. |
 
-The cost is one new duplicate outside UTC: a sheet that was loaded before the fleet was finalised, and again after that at a tablet which lacks its part.
-That case dies out with the old sheets. The case of two zones would have stayed for good.
+A receipt is judged again by the laws of its run's schema, and plain orders stay in schema 5. So an order that reads a lane with a sheet of two zones is written in schema 6.
+Only those rare lanes are lost to old tablets. No unfinalised fleet writes the mark, so finalising changes no status, and the catalogue need not be made again.
 
 We first called that duplicate a limit, since the plant gets the same bytes from two sheets that differ in a report's number. A second model disagreed. The second tablet has the file, and could
 state its earlier name too, so the bytes are the same only because we leave that out. It is an open bug, whose fix is a law that joins calls by two names. Naming by local times only

@@ -24,15 +24,15 @@ pub use deep::{Deep, deep};
 pub use input::instant;
 pub use input::{
     BadInput, Bearing, Concern, Draft, Heard, News, Order, Place, TurningPoint, Verdict, Verdicts, Warning,
-    mark_as_keyed, mark_as_loaded, mark_as_loaded_by_local_time, meet_recalls, parse_patches, seen_for,
+    mark_as_keyed, mark_as_loaded, meet_recalls, parse_patches, seen_for,
 };
 pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lanes, Rejudge, Stamp, judge, judge_by};
 pub use ordered::{Rehearsal, Turn, explain, rehearse, turn_of};
 pub use output::{graph, json_value, reading, time_text, trail, trail_after, trail_lines};
 pub use past::{Past, Way};
 pub use state::{
-    Birth, Ground, Lack, Life, MissingPlan, Moved, Plans, RECALLS, REVOCATION, Recall, ReplayError, Round, STAND_IN,
-    State, Stated, Status, ToDo, VALUE_STAND_IN, Zone, end_mark, is_of_a_load, is_of_a_revocation, order_of,
+    Birth, Ground, Lack, Life, LocalName, MissingPlan, Moved, Plans, RECALLS, REVOCATION, Recall, ReplayError, Round,
+    STAND_IN, State, Stated, Status, ToDo, VALUE_STAND_IN, Zone, end_mark, is_of_a_load, is_of_a_revocation, order_of,
     place_in_call, replay, replay_at,
 };
 pub use state::{LoadOption, Loading, OWED_KEY, REPLACED, RowTime, STRUCK_HOLD};

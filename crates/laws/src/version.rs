@@ -19,8 +19,8 @@ pub struct UnknownLaws;
 impl Laws {
     pub const ALL: [Laws; 6] = [Laws::One, Laws::Two, Laws::Three, Laws::Four, Laws::Five, Laws::Six];
     pub const NEWEST: Laws = Laws::Six;
-    /// The last laws that changed a rule of status. What a node has worked out by these holds under the later ones too, so
-    /// finalising a fleet rebuilds no catalogue and restarts no feed.
+    /// The last laws that changed the status of what an unfinalised fleet writes. What a node has worked out by these holds
+    /// under the later ones too, so finalising a fleet rebuilds no catalogue and restarts no feed.
     pub const OF_STATUSES: Laws = Laws::Five;
 
     /// What a node reads and judges by, if its decrees allow these formats.

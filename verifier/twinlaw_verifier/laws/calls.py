@@ -10,7 +10,7 @@ from .bags import Bag, Bags
 from .rereads import Marked, Rereads, marked
 
 KEYED, SHARED_LOAD = 0, 1
-BIRTH, ROUND = 248, 249
+LOCAL, BIRTH, ROUND = 244, 248, 249
 
 
 def _content(entry: Entry) -> Hashable:
@@ -141,6 +141,8 @@ class Calls:
         self._at_height = Bags[Hashable, Id]()
         self._marked = Bags[Hashable, bool]()
         self._unmarked_starts = Bags[Hashable, int]()
+        self._local_names = Bags[Hashable, bytes]()
+        self._stating = Bags[bytes, Hashable]()
 
     def change(self, entry: Entry, sign: int) -> None:
         life, mark, said = first_life(entry), entry.call_mark, _said(entry)
@@ -151,6 +153,9 @@ class Calls:
                 del self._rows[entry.id]
         if said is not None and (mark or _row_mark(entry)):
             self._in_call.change(_in_call(entry), entry.id, sign)
+        if mark and mark[27] == SHARED_LOAD and any(name := _stated(entry.seen, LOCAL)):
+            self._local_names.change(_call(entry, mark), name, sign)
+            self._stating.change(name, _call(entry, mark), sign)
         if _is_of_a_load(entry):
             return
         self._marked.change(life, (mark or entry.move_mark) is not None, sign)
@@ -172,6 +177,18 @@ class Calls:
     def may_be_reread(self, entry: Entry) -> bool:
         return entry.id in self._rows and len(self._manners) > 1
 
+    def _calls_of_its_sheet(self, entry: Entry) -> list[Hashable]:
+        """Those with the local name of its own call."""
+        if not entry.call_mark or not (names := self._local_names[_call(entry, entry.call_mark)]):
+            return []
+        name = min(names)
+        return [call for call in self._stating[name] if min(self._local_names[call]) == name]
+
+    def may_be_rezoned(self, entry: Entry) -> bool:
+        """Whether its coming may give any patch copies in another call."""
+        names = self._local_names[_call(entry, entry.call_mark)] if entry.call_mark else ()
+        return any(len(self._stating[name]) > 1 for name in names)
+
     def _sorted_rereads(self) -> Rereads:
         self._rereads = self._rereads or Rereads(self._rows.values())
         return self._rereads
@@ -189,6 +206,11 @@ class Calls:
         if _row_mark(entry):
             return list(self._in_call[_in_call(entry)]) if _said(entry) else [entry.id]
         mark, is_mixed = entry.call_mark, self.is_mixed(entry)
+        assert isinstance(entry.body, Patch)
+        if mark and laws >= 6 and isinstance(content := entry.body.content, Measure | Flag):
+            place, kind = _place(entry, mark), type(content).__name__
+            if calls := self._calls_of_its_sheet(entry):
+                return [id for call in calls for id in self._in_call[(call, place), kind]]
         if (mark is None and not is_mixed) or (said := _said(entry)) is None:
             return [entry.id]
         if mark is not None and not is_mixed:

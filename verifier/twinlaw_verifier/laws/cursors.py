@@ -72,7 +72,7 @@ class Cursor:
             self.ties.change(entry, sign)
             self.by_height.change((entry.writer, entry.height), entry.id, sign)
             is_copy = self.calls.is_mixed(entry) or len(self.calls.copies(entry, laws=4)) > 1
-            is_copy = is_copy or self.calls.may_be_reread(entry)
+            is_copy = is_copy or self.calls.may_be_reread(entry) or self.calls.may_be_rezoned(entry)
             self.thinning.patch_changed(entry, sign, is_copy=is_copy)
             content = entry.body.content
             if isinstance(content, Flag) and content.ref is not None:

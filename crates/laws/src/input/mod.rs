@@ -17,7 +17,7 @@ pub use heard::{Heard, News, TurningPoint};
 pub use loading::Bearing;
 pub use order::Order;
 pub use patch::{Draft, instant, parse_patches};
-pub use seen::{mark_as_keyed, mark_as_loaded, mark_as_loaded_by_local_time, seen_for};
+pub use seen::{mark_as_keyed, mark_as_loaded, seen_for};
 pub use timing::meet_recalls;
 pub use verdict::{Concern, Verdict, Verdicts};
 pub use warning::Warning;

@@ -20,7 +20,7 @@ const IDS_AHEAD_MAX: usize = 64;
 ///
 /// It is saved at `now`, in a folder that is `generation` backups away from the tablet's first.
 pub fn mark_as_keyed(drafts: &mut [Draft], nonce: Nonce, generation: u16, now: Time) {
-    mark(drafts, CallKind::Keyed, nonce, &[], generation, now);
+    mark(drafts, CallKind::Keyed, nonce, generation, now);
 }
 
 /// The same for all the drafts of a file, whose name and whose loader make no difference. If it `is_shared`, the laws count
@@ -28,21 +28,15 @@ pub fn mark_as_keyed(drafts: &mut [Draft], nonce: Nonce, generation: u16, now: T
 pub fn mark_as_loaded(drafts: &mut [Draft], nonce: Nonce, is_shared: bool, generation: u16, now: Time) {
     // The generations of two tablets do not say which was first.
     let (kind, generation) = if is_shared { (CallKind::SharedLoad, 0) } else { (CallKind::Load, generation) };
-    mark(drafts, kind, nonce, &[], generation, now);
+    mark(drafts, kind, nonce, generation, now);
 }
 
-/// The same for a shared load that is named by its local times, and not by its instants. `zones` has the zone of each draft.
-pub fn mark_as_loaded_by_local_time(drafts: &mut [Draft], nonce: Nonce, zones: &[Zone], now: Time) {
-    mark(drafts, CallKind::SharedLoad, nonce, zones, 0, now);
-}
-
-fn mark(drafts: &mut [Draft], kind: CallKind, nonce: Nonce, zones: &[Zone], generation: u16, now: Time) {
+fn mark(drafts: &mut [Draft], kind: CallKind, nonce: Nonce, generation: u16, now: Time) {
     let mut parts = BTreeMap::<_, Vec<_>>::new();
     (0..).zip(&*drafts).for_each(|(index, draft)| parts.entry(&draft.part).or_default().push(index));
     for indexes in Vec::from_iter(parts.into_values()) {
         let mut content = Vec::new();
-        let zone = |index: usize| zones.get(index).copied().unwrap_or_default();
-        indexes.iter().for_each(|index: &usize| drafts[*index].write_for_digest(kind, zone(*index), &mut content));
+        indexes.iter().for_each(|index: &usize| drafts[*index].write_for_digest(kind, &mut content));
         let digest = *Domain::Key.hash(&content).first_chunk().expect("8 of 32 bytes");
         // Only an `untag` needs the time. Without it, two lives that write the same on one basis give the same ids.
         let is_untag = |draft: &Draft| draft.reads_state() && matches!(draft.decoded().body, Body::Untag { .. });
@@ -82,7 +76,7 @@ pub fn seen_for<'a>(state: &State, drafts: impl IntoIterator<Item = &'a Draft>) 
 
 impl Draft {
     /// A correction goes without its target, which has another id if its own call was repeated too.
-    fn write_for_digest(&self, kind: CallKind, zone: Zone, out: &mut Vec<u8>) {
+    fn write_for_digest(&self, kind: CallKind, out: &mut Vec<u8>) {
         if kind == CallKind::Keyed && !self.reads_state() {
             return out.extend(&self.encoded);
         }
@@ -91,7 +85,7 @@ impl Draft {
             correction.target = Default::default();
         }
         if kind != CallKind::Keyed {
-            (patch.by, patch.source, patch.at) = (None, None, zone.local(patch.at));
+            (patch.by, patch.source) = (None, None);
         }
         patch.encode(&mut Writer::new(out));
     }

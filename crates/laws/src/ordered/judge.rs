@@ -78,6 +78,8 @@ pub struct LaneWrite {
     pub receipt: Receipt,
     /// What it was judged by.
     pub laws: Laws,
+    /// The number of the earliest laws that are sure to give this verdict.
+    pub least_schema: u64,
     /// The plant could not read the lane, and gave it as empty.
     pub is_blind: bool,
 }
@@ -128,7 +130,7 @@ impl LaneWrite {
     /// is judged again by the laws of its run's schema, so one that rests on a rule of later laws must have their schema.
     fn schema(&self) -> u64 {
         let stated = self.submission.steps.iter().map(Step::schema).fold(self.receipt.schema(), u64::max);
-        stated.max(PLAIN_SCHEMA).min(self.laws.number())
+        stated.max(self.least_schema).min(self.laws.number())
     }
 
     fn into_run_with(self, writer: WriterId, nonce: Nonce, mut seen: Vec<EffectId>) -> Result<Run, Invalid> {
@@ -210,6 +212,8 @@ pub fn judge_by<L: Lanes>(
     repeat(shares.len() * (order.key().len() + order.by().len() + stamp.token.len() + rejection_bytes))?;
 
     let touched: BTreeSet<_> = shares.keys().cloned().collect();
+    let rests_on_laws_6 = bench.open.values().any(|(progress, _)| progress.state.has_a_load_of_two_zones());
+    let least_schema = if rests_on_laws_6 { Laws::Six.number() } else { PLAIN_SCHEMA };
     let heads = |part: &String| bench.open[part].1.clone();
     let writes = shares.into_iter().map(|(part, mut share)| {
         // A lane that only shares the order's fate points to the lane where the rejection can be checked.
@@ -221,6 +225,7 @@ pub fn judge_by<L: Lanes>(
             parents: heads(&part),
             part,
             laws,
+            least_schema,
             is_blind: false,
             submission: Submission {
                 key: order.key().to_owned(),

@@ -350,6 +350,7 @@ impl Evidence {
             self.calls.generations.insert(position.id, run.saving);
         }
         let Some(life) = run.life else {
+            self.forget_rezoned_sets();
             return self.fill(Slot::of_call(run.call.expect("a load is a call"), place, new), new);
         };
         let runs = &mut self.calls.lives[life as usize];
@@ -405,6 +406,9 @@ impl Evidence {
         if let Some((copies, _)) = (laws >= Laws::Five).then(|| self.reread(id)).flatten() {
             return if copies.len() > 1 { copies } else { &[] };
         }
+        if let Some(copies) = self.rezoned_copies(id).filter(|_| laws >= Laws::Five) {
+            return copies;
+        }
         let set = self.calls.by_id.get(id).and_then(|index| self.calls.copies.get_index(*index as usize));
         set.filter(|(slot, _)| self.calls.is_known(laws, slot)).map_or(&[], |(_, copies)| copies)
     }
@@ -436,6 +440,17 @@ impl Calls {
     /// For what no slot shows: a move with no mark, or a row that may have been read in two ways.
     pub(super) fn note_repeat(&mut self) {
         self.repeats += 1;
+    }
+
+    /// The measurements or the flags at each place of each call.
+    pub(super) fn results_by_place(&self) -> impl Iterator<Item = (&Call, u64, &[Saved])> {
+        self.firsts.iter().filter_map(|(slot, first)| match (slot, first.subject()?) {
+            (Slot::OfCall(call, place, ..), Subject::Measurement(_) | Subject::Flag(_)) => {
+                let copies = self.copies.get(slot).filter(|copies| !copies.is_empty());
+                Some((&self.calls[*call as usize], *place, copies.map_or(std::slice::from_ref(first), Vec::as_slice)))
+            }
+            _ => None,
+        })
     }
 
     pub fn repeats(&self) -> usize {

@@ -6,6 +6,7 @@ use super::fixes::LastFixes;
 use super::numbers::{Round, Zone};
 use super::patches::RunHead;
 use super::rereads::Rereads;
+use super::rezoned::Rezoned;
 use super::sieve::Passed;
 use super::stand_ins::{STAND_IN, VALUE_STAND_IN, stated_value};
 use super::statements::Statements;
@@ -163,6 +164,7 @@ pub(crate) struct Evidence {
     pub counters: BTreeMap<Box<str>, i128>,
     pub calls: Calls,
     pub rereads: Rereads,
+    pub rezoned: Rezoned,
     pub companions: Companions,
     pub ties: Ties,
     pub loads: Loads,
@@ -192,6 +194,7 @@ impl Evidence {
     pub(super) fn begin(&mut self, head @ &RunHead { life, seen, schema, .. }: &RunHead<'_>) -> Origin {
         let marked = Marked::find(head);
         self.loads.begin(self.rows.len(), head, marked);
+        self.place_among_rezoned(head);
         // With its mark, each keyed run would have a view of its own.
         let view = match marked {
             Some(Marked { index, .. }) => self.view(&[&seen[..index], &seen[index + 1..]].concat()),
@@ -513,6 +516,7 @@ impl Evidence {
             + self.tags.size_bytes()
             + self.calls.size_bytes()
             + self.rereads.size_bytes()
+            + self.rezoned.size_bytes()
             + self.companions.size_bytes()
             + self.ties.size_bytes()
             + self.loads.size_bytes()

@@ -114,6 +114,7 @@ impl State {
     /// As [`State::fold`] of what a lane's run adds to the earlier ones. Patches may wait until they are asked about.
     pub fn fold_next(&mut self, LaneRun { run, held, .. }: &LaneRun, plans: &impl Plans) -> Result<(), MissingPlan> {
         let range = *held as usize..run.count() as usize;
+        self.note_local_name(&RunHead::of(run));
         if run.law() == Law::Merge && Patches::put_off(&mut self.evidence, run, range.clone()) {
             self.entries += range.len() as u64;
             let sifted = self.take_derived().sifted.into_inner().flatten();
@@ -182,6 +183,7 @@ impl State {
         head: &RunHead<'_>,
         patches: impl IntoIterator<Item = (Position, Patch<'a>)>,
     ) {
+        self.note_local_name(head);
         let mut assessment = self.take_derived().assessment.into_inner();
         let (evidence, decisions) = (Patches::to_mut(&mut self.evidence), &*self.decisions);
         let (repeats, origin) = (evidence.calls.repeats(), evidence.begin(head));

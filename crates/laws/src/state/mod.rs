@@ -28,6 +28,7 @@ mod patches;
 mod recalls;
 mod register;
 mod rereads;
+mod rezoned;
 mod samples;
 mod shipped;
 mod sieve;
@@ -63,6 +64,7 @@ pub use moved::Moved;
 pub use numbers::{Birth, Round, Stated, Zone};
 pub use recalls::{RECALLS, Recall, end_mark};
 pub(crate) use recalls::{Span, covers};
+pub use rezoned::LocalName;
 pub(crate) use sight::{SEEN_MAX, SHORT_LIST_MAX};
 pub use stand_ins::{STAND_IN, VALUE_STAND_IN};
 pub use status::Status;
@@ -77,6 +79,7 @@ use assessment::Assessment;
 use collections::{Key, Map, Set, SortedMap, SortedSet};
 use decisions::Decisions;
 use patches::Patches;
+use rezoned::LocalNames;
 use sieve::{Derived, Sifted};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -92,6 +95,7 @@ pub struct State {
     pub(crate) decisions: Arc<Decisions>,
     /// The `decisions` go by these too, or by [`Laws::OF_STATUSES`] if those are earlier.
     laws: Laws,
+    local_names: LocalNames,
     /// Shared by clones until one of them changes, so that it is worked out once for all of them.
     derived: Arc<Derived>,
     entries: u64,
@@ -114,6 +118,7 @@ impl State {
             Arc::make_mut(&mut self.decisions).read_by(of_statuses);
             self.derived = Arc::default();
         }
+        self.ignore_local_names(laws < Laws::Six);
         self.laws = laws;
         self
     }

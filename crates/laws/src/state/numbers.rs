@@ -82,6 +82,7 @@ pub(super) fn is_a_number(id: &EffectId) -> bool {
     Round::of(&[*id]).0 > 0
         || Birth::of(&[*id]).0 > 0
         || Zone::of_mark(id).is_some()
+        || super::LocalName::of(&[*id]).0 > 0
         || super::Loading::of(&[*id]).is_some()
 }
 

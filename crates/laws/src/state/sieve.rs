@@ -204,6 +204,7 @@ impl Sifted {
             derived,
             decisions: decisions.clone(),
             laws: decisions.laws,
+            local_names: Default::default(),
             entries: 0,
             idle_entries: 0,
             decisions_bytes: 0,

@@ -13,6 +13,7 @@ pub fn forge(run: &Run, change: impl FnOnce(&mut LaneWrite)) -> Option<Run> {
     let [Entry::Submission(submission), Entry::Receipt(receipt)] = &entries[..] else { return None };
     let (part, parents) = (run.part().to_owned(), run.header().parents.clone());
     let mut write = LaneWrite {
+        least_schema: twinlaw_history::PLAIN_SCHEMA,
         is_blind: false,
         part,
         parents,

@@ -50,7 +50,7 @@ impl<'a> File<'a> {
         shares
     }
 
-    pub fn zone(&self, draft: usize) -> Zone {
+    fn zone(&self, draft: usize) -> Zone {
         self.outline.places[draft].offset_s.map(Zone::with_offset).unwrap_or_default()
     }
 

@@ -37,10 +37,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_files::{Clock, Outline, Skimmed};
 use twinlaw_history::entry::Time;
-use twinlaw_history::{EntryId, Nonce, Run};
+use twinlaw_history::{EffectId, EntryId, Nonce, Run};
 use twinlaw_laws::{
-    Draft, LoadOption, Loading, REPLACED, RowTime, mark_as_keyed, mark_as_loaded, mark_as_loaded_by_local_time,
-    parse_patches,
+    Draft, LoadOption, Loading, LocalName, REPLACED, RowTime, mark_as_keyed, mark_as_loaded, parse_patches,
 };
 use twinlaw_replica::read::extended;
 use twinlaw_replica::{Code, Error, Result};
@@ -182,13 +181,14 @@ impl Transaction<'_> {
             }
             self.check_unmarked_keys(&file)?;
         }
-        let nonces = self.nonces(&known, &file);
+        let nonces = self.nonces(&known);
         let found = self.compare(file, &known, &nonces)?;
         let file = File { outline, drafts: &drafts };
         self.forgot_until.map_or(Ok(()), |until| forgotten::check(&file, load.mode, &found, until))?;
         found.doubts.check(outline)?;
         let replaced = self.replaced_log(&found)?;
         let (nonce, is_shared) = self.choose_nonce(&drafts, key, &found, &known, &nonces)?;
+        let local_mark = self.local_mark(&file, &known, is_shared);
         let loaded = memory::Loaded {
             log: replaced.or(self.forgotten_log(&file, &known)?).or(continued_log(&found)).unwrap_or(nonce),
             at: now,
@@ -210,7 +210,7 @@ impl Transaction<'_> {
         self.mark(&mut drafts, (nonce, is_shared), manner, &found);
         let (new, mut old) = self.settle(drafts, &found)?;
         let untouched = self.untouched_parts(&found, &new, lacking)?;
-        let mut recorded = stage.add(of_this_file(new, Some(nonce)).marked(mark))?;
+        let mut recorded = stage.add(of_this_file(new, Some(nonce)).marked(mark).marked(local_mark))?;
         stage.add(of_this_file(notes(untouched, LEFT_OUT)?, None))?;
         // A replacement that changes nothing now could withdraw a later one when it is repeated.
         let changes_nothing = load.mode == Mode::Replace && recorded.ids.is_empty() && lacking.is_empty();
@@ -361,8 +361,10 @@ impl Transaction<'_> {
             }
         }
         stage.add(Call::of_drafts(self.withdrawals(&stand_ins, LOADED)?, None, self.now))?;
+        let mut local_mark = None;
         if let Some((nonce, manner)) = first {
-            let (nonces, again) = (self.nonces(known, &file), Load { mode: Mode::Again, ..self.load.clone() });
+            let (nonces, again) = (self.nonces(known), Load { mode: Mode::Again, ..self.load.clone() });
+            local_mark = self.local_mark(&file, known, nonce == nonces.shared);
             let found = Transaction { load: &again, ..*self }.compare(file, known, &nonces)?;
             self.mark(&mut drafts, (nonce, nonce == nonces.shared), manner, &found);
             self.settle_times(&mut drafts, &found.early);
@@ -374,7 +376,7 @@ impl Transaction<'_> {
         let mut judged = Vec::from_iter(held.into_iter().zip(ids.into_iter().flatten()));
         if let Some((nonce, manner)) = first {
             let call = Call::of_drafts(others.clone(), Some(nonce), self.now).marked(Some(keyed::mark(key, manner)));
-            judged.extend(others.drain(..).zip(stage.add(call)?.ids));
+            judged.extend(others.drain(..).zip(stage.add(call.marked(local_mark))?.ids));
             judged.sort_by_key(|(draft, _)| draft.line);
         }
         stage.keep_lost_photos(&mut others)?;
@@ -385,13 +387,7 @@ impl Transaction<'_> {
     }
 
     fn mark(&self, drafts: &mut [Draft], (nonce, is_shared): (Nonce, bool), manner: Manner, found: &Findings) {
-        let file = File { outline: self.outline, drafts };
-        if is_shared && self.goes_by_local_time(&file) {
-            let zones = Vec::from_iter((0..drafts.len()).map(|index| file.zone(index)));
-            mark_as_loaded_by_local_time(drafts, nonce, &zones, self.now);
-        } else {
-            mark_as_loaded(drafts, nonce, is_shared, self.replica.generation(), self.now);
-        }
+        mark_as_loaded(drafts, nonce, is_shared, self.replica.generation(), self.now);
         for &(index, mark, zone) in found.marks.iter().filter(|_| manner.has_row_marks) {
             drafts[index].set_row_mark(mark);
             drafts[index].zone = zone;
@@ -418,18 +414,20 @@ impl Transaction<'_> {
         }
     }
 
-    /// Whether a shared load is named by its local times, so that tablets in two zones save copies. Earlier releases name it by
-    /// its instants, and would save no copy of this one even in the same zone.
-    fn goes_by_local_time(&self, file: &File<'_>) -> bool {
-        self.memory.snapshot.is_finalised() && file.has_a_local_time_in_its_head()
+    /// Makes a shared load a copy of those that tablets in other zones have made of its sheet. Rows that the user says are new get
+    /// no such mark, since they may correct the zone of the very rows that they would be copies of.
+    fn local_mark(&self, file: &File<'_>, known: &Known, is_shared: bool) -> Option<EffectId> {
+        let may_be_a_copy = is_shared && matches!(self.load.mode, Mode::Plain | Mode::OnlyNew);
+        (may_be_a_copy && self.memory.snapshot.is_finalised() && file.has_a_local_time_in_its_head()).then_some(())?;
+        let name = Print { rows: file.rows_by_local_time(), ..known.print }.name("local name", &[]);
+        LocalName::of_hash(*name.0.first_chunk()?).mark()
     }
 
-    fn nonces(&self, known: &Known, file: &File<'_>) -> Nonces {
-        let rows = if self.goes_by_local_time(file) { file.rows_by_local_time() } else { known.print.rows };
+    fn nonces(&self, known: &Known) -> Nonces {
         let writer = self.replica.identity.id().0;
         let written = |at_ns: i64| known.print.name("written nonce", &[&writer[..], &at_ns.to_be_bytes()].concat());
         Nonces {
-            shared: nonce_of(Print { rows, ..known.print }.name("shared nonce", &[])),
+            shared: nonce_of(known.print.name("shared nonce", &[])),
             own: nonce_of(known.print.name("own nonce", &writer)),
             written: self.load.written_at_ns.map(written).map(nonce_of),
         }

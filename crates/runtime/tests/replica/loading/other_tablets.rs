@@ -346,17 +346,37 @@ fn a_correction_of_such_a_sheets_zone_is_no_copy_of_the_values_that_it_withdraws
 }
 
 #[test]
-fn in_utc_such_a_sheet_counts_once_across_the_finalising() {
-    let mut shop = Shop::with_plans(&["S1"]);
-    [false, true].into_iter().for_each(|is_finalised| shop.load_job_apart("+00:00", is_finalised));
-    assert_eq!(shop.counting("S1", "C1").0, 2);
+fn such_a_sheet_counts_once_across_the_finalising() {
+    for loads in [
+        &[("+00:00", false), ("+00:00", true)][..],
+        &[("+01:00", false), ("+01:00", true)],
+        &[("+01:00", false), ("+09:00", true), ("+01:00", true)],
+    ] {
+        let mut shop = Shop::with_plans(&["S1"]);
+        loads.iter().for_each(|(offset, is_finalised)| shop.load_job_apart(offset, *is_finalised));
+        assert_eq!(shop.counting("S1", "C1").0, 2, "{loads:?}");
+    }
 }
 
-/// An open bug: a load that is named by its local times does not also state the name that its instants give it.
 #[test]
-#[should_panic(expected = "the sheet counts twice")]
-fn outside_utc_such_a_sheet_counts_once_across_the_finalising() {
+fn equal_sheets_an_hour_apart_both_count_across_the_finalising() {
     let mut shop = Shop::with_plans(&["S1"]);
-    [false, true].into_iter().for_each(|is_finalised| shop.load_job_apart("+01:00", is_finalised));
-    assert_eq!(shop.counting("S1", "C1").0, 2, "the sheet counts twice");
+    shop.options.utc_offset = "+01:00".parse().ok();
+    shop.load("later.csv", &JOB.replace("08:00", "09:00"));
+    shop.load_job_apart("+01:00", true);
+    assert_eq!(shop.counting("S1", "C1").0, 4);
+}
+
+#[test]
+fn only_a_part_with_such_a_sheet_of_two_zones_has_its_receipts_in_schema_6() {
+    for (second, schema, count_by_laws_5) in [("+01:00", 5, 2), ("+09:00", 6, 4)] {
+        let mut shop = Shop::with_plans(&["S1"]);
+        ["+01:00", second].into_iter().for_each(|offset| shop.load_job_apart(offset, true));
+        assert_eq!(shop.order(release("S1")), "accepted");
+        let lane = shop.plant.reader().lane("S1", None).unwrap();
+        assert_eq!(lane.runs().iter().map(|held| held.run.schema()).max(), Some(schema));
+        let reading = shop.plant.reading_by(twinlaw_laws::Laws::Five, "S1", &twinlaw_runtime::At::Latest).unwrap();
+        let reading: Value = serde_json::from_slice(&reading).unwrap();
+        assert_eq!(reading["measurements"]["C1"]["count"], count_by_laws_5);
+    }
 }
