@@ -60,6 +60,7 @@ For a first look, read these in order:
 - [Held, dropped or absent](held-dropped-or-absent.md)
 - [One record for each place](one-record-for-each-place.md)
 - [What is not accounted for is not sound](accounting-for-an-archive.md)
+- [Searching the archives after a loss](searching-after-a-loss.md)
 - [Revoking beside archives, and after a theft](revoking-beside-archives.md)
 
 ## Orders

@@ -66,7 +66,7 @@ had for a share that is not mounted. The search keeps its progress through failu
 The first draft searched as soon as the plant had every certified era. A wiped plant then searched in the moment before a running plant vouched for it, and read 1,195 times
 from an old fleet's archive where it read 560 times from a young one's. So the search now waits until nothing else keeps the plant from being ready.
 
-The survivors of a split still do not search, which is an open bug. They would have to list the whole archive at each retirement and each `revoke`, so that needs a cheaper search first.
+At first the survivors of a split did not search. [They do now](searching-after-a-loss.md).
 
 ## Tests
 

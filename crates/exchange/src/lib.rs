@@ -54,7 +54,7 @@ pub use intake::Imported;
 pub use level::{SyncCall, SyncWith, Synced};
 pub use link::{Distance, Ends, PlantLink, kind_of_message};
 pub use problem::{Deferral, Delay, Problem};
-pub use roster::{Leavers, NotFounded, NotRetired, Quorum, Roll, SEAT_NOTE, Shortfall};
+pub use roster::{Leavers, Loss, LossKind, NotFounded, NotRetired, Quorum, Roll, SEAT_NOTE, Shortfall};
 pub use seam::*;
 pub use status::{CatchUpStatus, PeerStatus, RefusalStatus, Status};
 pub use tablet::{Delivered, Reached, Stretch};

@@ -28,6 +28,11 @@ impl Disks {
         self.latest.get(&plant).copied().unwrap_or_default()
     }
 
+    /// The number of the latest disk of each plant that has had several.
+    pub fn numbers(&self) -> impl Iterator<Item = (WriterId, u64)> {
+        self.latest.iter().map(|(plant, disk)| (*plant, disk.number))
+    }
+
     /// Takes in what another plant knows of the plants that `is_known`, and says whether that was news.
     pub fn merge(&mut self, theirs: &Disks, is_known: impl Fn(WriterId) -> bool) -> bool {
         let news = theirs.latest.iter().filter(|(plant, disk)| **disk > self.latest(**plant) && is_known(**plant));

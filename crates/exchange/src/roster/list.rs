@@ -51,14 +51,19 @@ impl Step {
         STAGES[(self.number % ROUND) as usize]
     }
 
+    /// How often its plant has come back.
+    pub fn returns(self) -> u32 {
+        self.number / ROUND
+    }
+
     /// How often its plant has left.
     pub fn departures(self) -> u64 {
-        u64::from(self.number / ROUND) + u64::from(self.stage() >= Stage::Retired)
+        u64::from(self.returns()) + u64::from(self.stage() >= Stage::Retired)
     }
 
     /// The first step of this stage, from this one on.
     fn on_to(self, stage: Stage) -> Step {
-        Step::new(self.number / ROUND + u32::from(stage < self.stage()), stage)
+        Step::new(self.returns() + u32::from(stage < self.stage()), stage)
     }
 }
 

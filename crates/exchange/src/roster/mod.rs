@@ -14,6 +14,7 @@ mod founding;
 mod handover;
 mod hearing;
 mod list;
+mod losses;
 mod membership;
 mod quorum;
 mod retiring;
@@ -22,6 +23,7 @@ mod tests;
 
 pub use founding::NotFounded;
 pub(crate) use hearing::Talk;
+pub use losses::{Loss, LossKind};
 pub use quorum::Quorum;
 pub use retiring::{Leavers, NotRetired, Roll, Shortfall};
 
@@ -89,6 +91,7 @@ pub(crate) struct Roster {
     succeeded: BTreeSet<WriterId>,
     quorums: Vec<Quorum>,
     has_new_quorums: bool,
+    has_news_of_losses: bool,
     peers: BTreeMap<LinkId, Peer>,
     /// How many questions have been numbered, and when one is next due.
     questions: u64,
@@ -142,6 +145,7 @@ impl Roster {
             succeeded: BTreeSet::new(),
             quorums: Vec::new(),
             has_new_quorums: true,
+            has_news_of_losses: true,
             peers: BTreeMap::new(),
             questions: 0,
             ask_ms: None,
@@ -347,7 +351,7 @@ impl Roster {
         let own = membership.label(membership.me);
         let present = membership.listing.names.keys().filter(|id| !self.is_gone(**id));
         self.others = present.map(|id| (*id, membership.label(*id))).filter(|(_, name)| *name != own).collect();
-        (self.has_new_quorums, self.is_stirred) = (true, true);
+        (self.has_new_quorums, self.has_news_of_losses, self.is_stirred) = (true, true, true);
     }
 
     pub fn start(&mut self, node: &Node, addresses: Vec<(WriterId, String)>, is_established: bool) {

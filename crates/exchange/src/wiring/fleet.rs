@@ -51,6 +51,16 @@ impl Exchange {
         self.roster.is_gone(id)
     }
 
+    /// The departure of each plant that is out now, and the last lost disk of each plant.
+    pub fn losses(&self) -> BTreeSet<crate::Loss> {
+        self.roster.losses()
+    }
+
+    /// Whether a plant may have left or returned since the last call.
+    pub fn take_news_of_losses(&mut self) -> bool {
+        self.roster.take_news_of_losses()
+    }
+
     /// Whether a plant counts, or has asked to.
     pub fn counts_or_joins(&self, id: WriterId) -> bool {
         self.roster.counts_or_joins(id)

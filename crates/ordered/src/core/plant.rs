@@ -280,6 +280,10 @@ impl PlantCore {
             plant.queue.take(TICK_ORDERS_MAX, &plant.under_way.put_off()),
             plant.joins.take(TICK_JOINS_MAX, self.now.steady_ms),
         );
+        if let Err(doubt) = self.replica.require_no_doubt() {
+            // These releases came before the doubt did.
+            orders.extract_if(.., |it| it.order.needs_touch()).for_each(|it| it.answer(Err(doubt.clone())));
+        }
         for submitted in orders.iter_mut().filter(|submitted| submitted.must_ask_again) {
             (submitted.order.came_ms, submitted.must_ask_again) = (self.now.steady_ms, false);
         }

@@ -103,6 +103,12 @@ impl PlantCore {
         }
     }
 
+    /// Whether a change of the list is saved. Unless it `is_late`, the plant must also have made the search that the change calls
+    /// for, so that the operator's next reading is not refused.
+    pub(super) fn is_list_settled(&self, is_late: bool) -> bool {
+        self.exchange.is_roster_durable() && (is_late || !self.replica.is_ready() || !self.may_lack_a_line())
+    }
+
     /// Says whether it is done.
     fn advance_retirement(&mut self, retirement: &mut Retirement) -> Result<bool> {
         let Retirement { plants, may_force, wait, until_ms } = retirement;
@@ -116,9 +122,9 @@ impl PlantCore {
             },
             Wait::Handover if !self.exchange.are_leaving(plants) => {
                 (*wait, *until_ms) = (Wait::Save, self.now.steady_ms + SAVE_MS_MAX);
-                return Ok(self.exchange.is_roster_durable());
+                return Ok(self.is_list_settled(false));
             }
-            Wait::Save if self.exchange.is_roster_durable() => return Ok(true),
+            Wait::Save if self.is_list_settled(is_late) => return Ok(true),
             _ if !is_late => return Ok(false),
             Wait::Handover if *may_force => true,
             Wait::Handover if self.exchange.is_roster_durable() => {

@@ -45,7 +45,7 @@ impl PlantCore {
         }
         for census in std::mem::take(&mut self.plant.censuses) {
             match census.unheard.or_else(|| self.exchange.end_census(census.number)) {
-                Some(unheard) if self.end_census_of_archives(census.began_ms) => (census.reply)(Ok(unheard)),
+                Some(unheard) if self.end_census_of_archives(census.began_ms, &unheard) => (census.reply)(Ok(unheard)),
                 unheard => self.plant.censuses.push(Census { unheard, ..census }),
             }
         }

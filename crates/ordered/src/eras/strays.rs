@@ -1,4 +1,4 @@
-//! A rebuilt plant's search for lines of eras that have no certificate. It merges those as it would a file.
+//! A plant's search for lines of eras that have no certificate. It merges those as it would a file.
 
 use super::merging::holds_seals;
 use super::places::Places;

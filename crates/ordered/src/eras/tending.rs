@@ -40,8 +40,10 @@ pub(crate) struct Errand {
     /// This plant knows of no history that only a lost archive has.
     pub vouches: bool,
     pub search: Search,
-    /// No plant vouches for this one, and it has all that the certificates show.
+    /// A search for eras with no certificate is due, and this plant has all that the certificates show.
     pub seeks_strays: bool,
+    /// That search begins anew whenever this changes.
+    pub search_number: u64,
 }
 
 /// What the last round found.
@@ -51,6 +53,8 @@ pub(crate) struct Report {
     /// Those of the places' tips of which this plant lacks something, with or without a certificate.
     pub lacked: BTreeSet<EraId>,
     pub searched: Searched,
+    /// See [`Errand::search_number`].
+    pub search_number: u64,
     /// Why that is not known of another tip.
     pub unread: Option<String>,
     /// This plant is starting, and its disk has gone back, as to a snapshot.
@@ -245,6 +249,9 @@ impl Tender {
                     ));
                 }
             }
+        }
+        if std::mem::replace(&mut report.search_number, errand.search_number) != errand.search_number {
+            self.strays = Strays::default();
         }
         let reviewed = self.strays.review(replica, all, &report.places, errand.seeks_strays);
         report.searched = self.strays.searched.clone();

@@ -6,7 +6,7 @@ use twinlaw_runtime::folder::Archived;
 use twinlaw_sim::{NodeId, World};
 
 /// It asks as `revoke` does: a census, and then the status.
-fn refusal(world: &mut World, plant: NodeId) -> Option<String> {
+pub fn refusal(world: &mut World, plant: NodeId) -> Option<String> {
     let census = world.begin(plant, |core, reply| core.census(None, reply));
     world.wait(census).unwrap();
     let status = world.status(plant).unwrap();

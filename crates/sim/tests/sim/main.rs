@@ -23,6 +23,7 @@ mod in_touch;
 mod keepers;
 mod leaving;
 mod lines;
+mod lost_sides;
 mod overlapping;
 mod overload;
 mod reach;

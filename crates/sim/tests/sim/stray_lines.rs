@@ -15,7 +15,7 @@ fn open(world: &World) -> Archived {
     Archived::open(places.collect(), world.root().fleet()).unwrap()
 }
 
-fn remove(world: &World, is_lost: impl Fn(&str) -> bool) {
+pub fn remove(world: &World, is_lost: impl Fn(&str) -> bool) {
     world.places().iter().for_each(|place| place.edit(|objects| objects.retain(|name, _| !is_lost(name))));
 }
 
@@ -37,7 +37,7 @@ fn remove_certificates_after(world: &World, era: u32) {
 }
 
 /// Adds objects that no era leads to, and that are no manifests.
-fn swell(world: &World, count: u16) {
+pub fn swell(world: &World, count: u16) {
     let objects = (0..count).map(|index| {
         let name = twinlaw_history::Hash(std::array::from_fn(|at| index.to_le_bytes()[at % 2]));
         (format!("objects/{name:.2}/{name}"), b"v".as_slice().into())
@@ -125,24 +125,6 @@ fn an_export_of_any_part_needs_a_later_line_that_has_a_recall() {
     remove_certificates_after(&world, before);
     let [stray] = &open(&world).stray_lines(&|_, _, _| {}).unwrap()[..] else { panic!("one line is found") };
     assert!(!stray.is_fork && open(&world).is_needed_for(stray, &["A-0"]).unwrap());
-}
-
-/// An open bug. A plant that has kept its disk does not search, so only `archive verify` finds that line.
-#[test]
-#[should_panic(expected = "the archives have that hold")]
-fn a_survivor_of_a_split_finds_the_other_sides_line_with_no_certificate() {
-    let (mut world, plants) = fleet::<7>();
-    let (kept, lost) = plants.split_at(4);
-    work(&mut world, kept[0], "A", 10);
-    world.isolate(kept);
-    world.run_for(20_000);
-    work(&mut world, kept[0], "C", 60);
-    work(&mut world, lost[0], "B", 20);
-    lost.iter().for_each(|plant| world.kill(*plant));
-    remove(&world, |name| name.starts_with("lines/"));
-    crate::eras_and_revoking::retire(&mut world, kept[0], lost);
-    run_for(&mut world, 60_000);
-    assert!(world.read(kept[0], "B-0").is_ok(), "the archives have that hold");
 }
 
 /// An open bug. At a bucket with years of eras, the search takes minutes or hours.

@@ -9,6 +9,7 @@
 //! | `leaps` | whose turn it is to leap |
 //! | `merges` | when this plant reads history from the archive that no plant will bring |
 //! | `start` | what a start waits for |
+//! | `losses` | when this plant searches for the eras of plants that are lost |
 //! | `revoking` | what a revocation needs |
 //! | `hearsay` | what other plants have said of their archives |
 //! | `status` | what an operator is shown |
@@ -17,6 +18,7 @@
 mod hearsay;
 mod leaps;
 mod load;
+mod losses;
 mod merges;
 mod revoking;
 mod rule;
@@ -61,6 +63,7 @@ pub(super) struct Eras {
     leaps: leaps::Leaps,
     load: load::Load,
     merges: merges::Merges,
+    searches: losses::Searches,
     /// What the other plants have been told.
     said: Option<Word>,
     due_ms: u64,
@@ -81,8 +84,8 @@ pub(super) struct Eras {
     /// When the latest census began, and the same for the latest that has ended.
     begun_census_ms: u64,
     ended_census_ms: u64,
-    /// See [`DOUBT_NOTE`].
-    is_in_doubt: bool,
+    /// See [`DOUBT_NOTE`]. The jobs that save the note share it.
+    is_rebuilt_in_doubt: Arc<AtomicBool>,
     /// The last of the rounds' problems that was logged.
     logged: Option<String>,
     started_ms: u64,
@@ -96,15 +99,14 @@ impl Eras {
     /// None for a node with no archive.
     pub fn new(replica: &Plant, config: Archiving, seed: u64, now_ms: u64) -> Option<Box<Eras>> {
         let archive = replica.archive()?.clone();
-        let is_in_doubt = replica.note(DOUBT_NOTE).is_some();
-        replica.set_doubt(is_in_doubt.then(|| start::describe_doubt(&Report::default())));
         let tender = Tender::new(replica, config, seed);
-        Some(Box::new(Eras {
+        let eras = Box::new(Eras {
             archive,
             turns: Turns::default(),
             leaps: Default::default(),
             load: Default::default(),
             merges: Default::default(),
+            searches: losses::Searches::new(replica),
             said: None,
             due_ms: now_ms,
             making: None,
@@ -119,12 +121,14 @@ impl Eras {
             asked_ms: None,
             begun_census_ms: 0,
             ended_census_ms: 0,
-            is_in_doubt,
+            is_rebuilt_in_doubt: Arc::new(replica.note(DOUBT_NOTE).is_some().into()),
             logged: None,
             started_ms: now_ms,
             was_empty: !replica.store().snapshot().has_history(),
             unsupplied: None,
-        }))
+        });
+        replica.set_doubt(eras.doubt());
+        Some(eras)
     }
 
     pub fn on_order(&mut self) {
@@ -196,7 +200,9 @@ impl PlantCore {
 
     pub(super) fn advance_eras(&mut self) {
         self.save_hearsay();
-        let Some(mut eras) = self.eras.take_if(|eras| eras.due_ms <= self.now.steady_ms) else { return };
+        let has_news = self.exchange.take_news_of_losses();
+        let Some(mut eras) = self.eras.take_if(|eras| has_news || eras.due_ms <= self.now.steady_ms) else { return };
+        self.review_losses(&mut eras);
         eras.due_ms = self.now.steady_ms + self.config.tuning.era_look_ms;
         eras.problem.take_if(|_| self.now.steady_ms >= eras.problem_until_ms && eras.making.is_none());
         let is_linked = |plant: &PlantStart| self.exchange.plants().any(|it| (it.enrolment.id(), it.start) == *plant);
@@ -207,11 +213,12 @@ impl PlantCore {
             self.hearsay.hear_of_an_era(self.replica.identity().id());
         }
         let merge = self.line_to_merge(&mut eras);
+        let is_sure = self.replica.is_ready() && self.replica.require_no_doubt().is_ok();
         let (task, errand) = self.with_era_facts(|facts| {
             let (own, report) = (&mut eras.turns.words.own, &eras.report);
             (own.is_able, own.has_floor, own.left) = (places.is_some(), facts.floor.is_some(), report.left);
             own.load = eras.load.class(facts.now_ms, facts.turn_ms);
-            (own.must_leap, own.is_sure) = (report.must_leap, self.replica.is_ready() && !eras.is_in_doubt);
+            (own.must_leap, own.is_sure) = (report.must_leap, is_sure);
             own.held = number(report.covered.and_then(|(era, _)| era)).max(number(facts.floor));
             // One pack that no era has keeps all of the log after it, however little is new at the writer.
             let (config, unarchived_bytes) = (&self.config.archiving, report.unarchived_bytes(facts.position));
@@ -233,13 +240,28 @@ impl PlantCore {
             let attested = base.filter(|_| self.judges_eras()).and_then(|era| eras.turns.sufficient(facts, era));
             let (unrivalled, leap) = (eras.turns.unrivalled(facts), self.leap_in_view(&mut eras, facts));
             let is_founding = self.replica.is_ready() && base.is_none() && self.why_the_fleet_may_have_eras().is_none();
-            let must_see_all = self.relies_on_archive() || !self.plant.censuses.is_empty();
+            let must_see_all = self.relies_on_archive() || !self.plant.censuses.is_empty() || eras.searches.is_due();
             let search = if must_see_all { Search::Thorough } else { Search::Quick };
             let words = &eras.turns.words;
             let lost = Vec::from_iter(words.lost.iter().copied().filter(|lost| lost.number > number(base)));
             let vouches = words.own.is_sure && lost.is_empty();
-            let seeks_strays = self.seeks_strays(&eras);
-            (task, Errand { base, attested, unrivalled, leap, merge, is_founding, lost, vouches, search, seeks_strays })
+            let (seeks_strays, search_number) = (self.seeks_strays(&eras), eras.searches.number);
+            (
+                task,
+                Errand {
+                    base,
+                    attested,
+                    unrivalled,
+                    leap,
+                    merge,
+                    is_founding,
+                    lost,
+                    vouches,
+                    search,
+                    seeks_strays,
+                    search_number,
+                },
+            )
         });
         task.zip(places).into_iter().for_each(|(task, places)| self.make_era(&mut eras, task, &places));
         self.tend_archive(&mut eras, errand);
@@ -311,7 +333,7 @@ impl PlantCore {
         let unarchived_bytes = eras.report.unarchived_bytes(end);
         let excess_bytes = eras.report.kept_bytes.saturating_sub(config.kept_bytes());
         let is_late = unarchived_bytes.max(excess_bytes) >= config.late_bytes() || !self.replica.is_ready();
-        match is_late || !self.plant.censuses.is_empty() {
+        match is_late || !self.plant.censuses.is_empty() || eras.searches.may_lack_a_line() {
             // With its cache, the store is then past the budget.
             true if excess_bytes >= 2 * config.late_bytes() || !self.replica.is_ready() => Class::Fetch,
             true => Class::LateEra,
@@ -447,6 +469,9 @@ impl PlantCore {
             tracing::info!(era = era.number, manifest = %era.manifest, "merging an era that only the archive has");
             self.exchange.import(suffix, reply);
         }
-        self.review_doubt();
+        let mut eras = self.eras.take().expect("a round has ended");
+        self.review_search(&mut eras);
+        self.review_doubt(&eras);
+        self.eras = Some(eras);
     }
 }

@@ -1,15 +1,17 @@
 //! What a revocation needs of the archives. It takes away for good the trust in all that its plant does not hold.
 //!
-//! A plant with archives must have heard each of them since the census began, and must hold every era that they show. A plant
-//! with none must be able to rule out that its fleet has an era.
+//! A plant with archives must have heard each of them since the census began, and must hold every era that they show. It must
+//! also have searched them for the eras of the plants that are lost. A plant with none must be able to rule out that its fleet has an era.
 
 use super::Eras;
 use super::rule::ATTESTERS;
+use super::start::describe_search;
 use crate::core::PlantCore;
 use crate::core::start::listed;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_archive::EraId;
-use twinlaw_history::Role;
+use twinlaw_exchange::LossKind;
+use twinlaw_history::{Role, WriterId};
 
 /// How long a census waits for the archives, and for the eras that they show.
 const LOOK_MS_MAX: u64 = 10_000;
@@ -32,9 +34,16 @@ impl PlantCore {
         let remedy = "If that archive is lost for good, start this plant without its --archive";
         let unheard = || eras.report.unheard().map(|place| format!("not every archive answers. {place}. {remedy}"));
         let is_late = !eras.has_asked_since(eras.ended_census_ms);
+        let searching = || {
+            let why = describe_search(&eras.report);
+            format!(
+                "plants that are gone or out of reach may have left eras there, so ask again once it has searched{why}"
+            )
+        };
         doubt
             .or_else(|| eras.lacked_era().map(|tip| format!("it lacks era {}", tip.number)))
             .or_else(unheard)
+            .or_else(|| eras.searches.is_due().then(searching))
             .or_else(|| is_late.then(|| "it is still reading them".to_owned()))
     }
 
@@ -47,14 +56,7 @@ impl PlantCore {
         if self.hearsay.has_heard_of_an_era() {
             return Some("its fleet has made eras".to_owned());
         }
-        let (me, snapshot) = (self.replica.identity().id(), self.replica.store().snapshot());
-        let enrolled = snapshot.enrolments().filter(|it| it.role() == Role::Plant).map(|it| it.id());
-        let mut lost = BTreeSet::from_iter(enrolled.chain(self.exchange.other_plants().keys().copied()));
-        for plant in self.exchange.plants().filter(|it| it.responsive && !self.exchange.is_gone(it.enrolment.id())) {
-            lost.remove(&plant.enrolment.id());
-        }
-        lost.retain(|plant| *plant != me && !snapshot.is_revoked(*plant));
-        (lost.len() >= ATTESTERS).then(|| {
+        self.lost_attesters().map(|lost| {
             let names = BTreeSet::from_iter(lost.iter().map(|plant| self.plant_name(*plant)));
             format!(
                 "{} are retired or out of reach, and could have made eras that it has not heard of. If they had no archive and \
@@ -62,6 +64,26 @@ impl PlantCore {
                 listed(&names)
             )
         })
+    }
+
+    /// The plants that are retired or out of reach and are not revoked, if they are enough to sign an era.
+    fn lost_attesters(&self) -> Option<BTreeSet<WriterId>> {
+        let (me, snapshot) = (self.replica.identity().id(), self.replica.store().snapshot());
+        let enrolled = snapshot.enrolments().filter(|it| it.role() == Role::Plant).map(|it| it.id());
+        let mut lost = BTreeSet::from_iter(enrolled.chain(self.exchange.other_plants().keys().copied()));
+        for plant in self.exchange.plants().filter(|it| it.responsive && !self.exchange.is_gone(it.enrolment.id())) {
+            lost.remove(&plant.enrolment.id());
+        }
+        lost.retain(|plant| *plant != me && !snapshot.is_revoked(*plant));
+        (lost.len() >= ATTESTERS).then_some(lost)
+    }
+
+    /// The plants that may have written eras of which no plant has told a census, even since they left.
+    fn unheard_writers(&self, unheard: &BTreeMap<WriterId, String>) -> BTreeSet<WriterId> {
+        let snapshot = self.replica.store().snapshot();
+        let forced = self.exchange.losses().into_iter().filter(|it| matches!(it.kind, LossKind::ForcedOut(_)));
+        let forced = forced.map(|it| it.plant).filter(|plant| !snapshot.is_revoked(*plant));
+        forced.chain(unheard.keys().copied()).chain(self.lost_attesters().unwrap_or_default()).collect()
     }
 
     /// At a plant with no archive, why the archives of other plants may have history that it lacks.
@@ -83,13 +105,20 @@ impl PlantCore {
     }
 
     /// Whether a census that began then may end. From then on, no earlier round counts as an answer of the archives.
-    pub(in crate::core) fn end_census_of_archives(&mut self, began_ms: u64) -> bool {
-        let Some(eras) = &mut self.eras else { return true };
-        let is_known =
-            eras.has_asked_since(began_ms) && (eras.lacked_era().is_none() || eras.report.unheard().is_some());
+    pub(in crate::core) fn end_census_of_archives(
+        &mut self,
+        began_ms: u64,
+        unheard: &BTreeMap<WriterId, String>,
+    ) -> bool {
+        let writers = self.eras.is_some().then(|| self.unheard_writers(unheard));
+        let Some((eras, writers)) = self.eras.as_mut().zip(writers) else { return true };
+        eras.searches.ask(writers, began_ms, self.now.steady_ms);
+        let has_all = eras.lacked_era().is_none() && !eras.searches.is_due();
+        let is_known = eras.has_asked_since(began_ms) && (has_all || eras.report.unheard().is_some());
         let may_end = is_known || self.now.steady_ms >= began_ms + LOOK_MS_MAX;
         if may_end {
             eras.ended_census_ms = eras.ended_census_ms.max(began_ms);
+            eras.searches.on_census_ended();
         }
         may_end
     }

@@ -3,6 +3,7 @@
 use super::Eras;
 use crate::core::PlantCore;
 use crate::eras::{DOUBT_NOTE, Report, Searched};
+use std::sync::atomic::Ordering::Relaxed;
 use twinlaw_archive::EraId;
 use twinlaw_exchange::{Class, Provenance};
 use twinlaw_replica::Result;
@@ -14,12 +15,29 @@ const UNTRUSTING: &str = "it must first hear a plant that knows the fleet. If th
 const NOTING: &str = "noting that an archive is still to be heard";
 const SEARCHING: &str = "searching the archive for eras with no certificate";
 
-pub(super) fn describe_doubt(report: &Report) -> String {
+impl Eras {
+    fn is_rebuilt_in_doubt(&self) -> bool {
+        self.is_rebuilt_in_doubt.load(Relaxed)
+    }
+
+    /// Why this plant reads and releases nothing.
+    pub(super) fn doubt(&self) -> Option<String> {
+        let cause = match self.is_rebuilt_in_doubt() {
+            true => "this plant was rebuilt, and",
+            false if self.searches.may_lack_a_line() => "plants that have left may have archived holds, so this plant",
+            false => return None,
+        };
+        let why = describe_search(&self.report);
+        Some(format!("{cause} reads and releases no part until it has all that each archive has{why}"))
+    }
+}
+
+/// What the search waits for, as a further sentence.
+pub(super) fn describe_search(report: &Report) -> String {
     let place = report.places.doubted().or_else(|| report.places.unknown()).map(|place| format!("{place}. {REMEDY}"));
     let stray = || Some(format!("It is merging {}", describe_stray(report, report.searched.lacked().last()?)));
     let why = place.or_else(|| report.searched.why_unfinished()).or_else(stray);
-    let why = why.map_or(String::new(), |why| format!(". {why}"));
-    format!("this plant was rebuilt, and reads and releases no part until it has all that each archive has{why}")
+    why.or_else(|| report.unread.clone()).map_or(String::new(), |why| format!(". {why}"))
 }
 
 fn describe_stray(report: &Report, EraId { number, manifest }: EraId) -> String {
@@ -36,7 +54,7 @@ impl PlantCore {
     }
 
     /// The same, also while [`PlantCore::advance_eras`] has taken the eras out.
-    fn relies_on(&self, eras: Option<&Eras>) -> bool {
+    pub(super) fn relies_on(&self, eras: Option<&Eras>) -> bool {
         let is_put_back = eras.is_some_and(|eras| eras.report.is_put_back);
         let has_forgotten = is_put_back || self.replica.provenance() != Provenance::New;
         (is_put_back || !self.exchange.is_established()) && !self.has_met_sure_plant(eras, has_forgotten)
@@ -49,8 +67,10 @@ impl PlantCore {
 
     /// The doubt is saved before the plant is ready, since any later start passes for a plain restart.
     pub(super) fn note_doubt(&mut self) {
-        if self.replica.waiting_for().is_some_and(|reason| reason == NOTING) {
-            self.set_doubt(true);
+        let is_noting = self.replica.waiting_for().is_some_and(|reason| reason == NOTING);
+        if let Some(eras) = self.eras.take_if(|_| is_noting) {
+            self.set_doubt(&eras, true);
+            self.eras = Some(eras);
         }
         self.exchange.set_doubt(self.replica.require_no_doubt().err().map(|doubt| doubt.to_string()));
     }
@@ -65,34 +85,39 @@ impl PlantCore {
             && self.replica.note(DOUBT_NOTE).is_none()
     }
 
-    /// The search lists every object, so it comes last, and only if no plant has vouched for this one by then. It comes
+    /// The search lists every object, so at a start it comes last, and only if no plant has vouched for this one by then. It comes
     /// sooner beside another starting plant, which may be waiting for this one's archives.
     pub(super) fn seeks_strays(&self, eras: &Eras) -> bool {
         let is_due =
             |reason: String| reason == SEARCHING || self.exchange.plants().any(|it| it.responsive && !it.ready);
-        let is_unvouched =
-            eras.is_in_doubt || (self.replica.waiting_for().is_some_and(is_due) && self.relies_on(Some(eras)));
-        is_unvouched && eras.asked_ms.is_some() && self.awaited_tips(eras).iter().all(|it| eras.merges.is_refused(*it))
+        let is_unvouched = eras.is_rebuilt_in_doubt()
+            || (self.replica.waiting_for().is_some_and(is_due) && self.relies_on(Some(eras)));
+        let may_be_vouched_for = !self.replica.is_ready() && !self.exchange.is_established();
+        let is_wanted = is_unvouched || (eras.searches.is_due() && (!may_be_vouched_for || eras.begun_census_ms > 0));
+        is_wanted && eras.asked_ms.is_some() && self.awaited_tips(eras).iter().all(|it| eras.merges.is_refused(*it))
     }
 
     /// Call this after each round.
-    pub(super) fn review_doubt(&mut self) {
-        let Some(eras) = self.eras.as_ref().filter(|eras| eras.is_in_doubt) else { return };
+    pub(super) fn review_doubt(&mut self, eras: &Eras) {
         let is_heard = eras.report.unheard().is_none() && matches!(eras.report.searched, Searched::Wholly(_));
-        match is_heard && eras.report.lacked.iter().all(|tip| eras.merges.is_refused(*tip)) {
-            true => self.set_doubt(false),
-            false => self.replica.set_doubt(Some(describe_doubt(&eras.report))),
+        if eras.is_rebuilt_in_doubt() && is_heard && eras.report.lacked.iter().all(|tip| eras.merges.is_refused(*tip)) {
+            self.set_doubt(eras, false);
         }
+        self.show_doubt(eras);
     }
 
-    fn set_doubt(&mut self, is_in_doubt: bool) {
-        let Some(eras) = &mut self.eras else { return };
-        eras.is_in_doubt = is_in_doubt;
-        self.replica.set_doubt(is_in_doubt.then(|| describe_doubt(&eras.report)));
+    pub(super) fn show_doubt(&self, eras: &Eras) {
+        self.replica.set_doubt(eras.doubt());
+    }
+
+    fn set_doubt(&mut self, eras: &Eras, is_in_doubt: bool) {
+        let latest = eras.is_rebuilt_in_doubt.clone();
+        latest.store(is_in_doubt, Relaxed);
+        self.show_doubt(eras);
         self.job(
             Class::Urgent,
             // Two such jobs may run in either order.
-            |replica| replica.set_note(DOUBT_NOTE, replica.require_no_doubt().is_err().then_some(&[])),
+            move |replica| replica.set_note(DOUBT_NOTE, latest.load(Relaxed).then_some(&[])),
             |_, saved| saved.unwrap_or_else(|error| tracing::warn!(%error, "cannot note which archives were heard")),
         );
     }
