@@ -9,7 +9,8 @@ use std::sync::Arc;
 use twinlaw_history::PlanId;
 use twinlaw_history::cbor::Reader;
 use twinlaw_history::entry::{
-    Action, Body, Disposition, Entry, Fields, FieldsRef, PlainField, Sketch, Submission, plain_gauge,
+    Action, Body, Disposition, Entry, Fields, FieldsRef, PlainField, STAMP_FIELD, Sketch, Stamp, Submission,
+    plain_gauge,
 };
 
 /// Stands for a gauge, tag, writer, field or step. Two are equal by a chance of 2^-64, which could add a part to a listing and
@@ -103,6 +104,9 @@ pub fn note_terms<'a>(entries: &'a [u8], indexing: Indexing<'_>, names: &mut Has
                 if let Body::Tag { tag } = patch.body {
                     names.insert((TermKind::Tag, tag.as_bytes().into()));
                 }
+                if let Body::Stamp(stamp) = &patch.body {
+                    note_stamp(stamp, names);
+                }
                 stated.add(patch.fields);
             }
             Entry::Submission(order) => {
@@ -125,7 +129,7 @@ fn note_order(
     indexing: Indexing<'_>,
     names: &mut HashSet<TermName<'_>>,
 ) {
-    let mut planned = Vec::new();
+    let (mut planned, mut stamps) = (Vec::new(), Vec::new());
     let mut stated = Stated::default();
     for step in &order.steps {
         let kind = match step.action {
@@ -133,6 +137,10 @@ fn note_order(
             Action::HoldLot { recall, .. } => {
                 names.insert((TermKind::Recall, recall.0.to_vec().into()));
                 Some(TermKind::Hold)
+            }
+            Action::Stamp(ref stamp) => {
+                stamps.push(stamp);
+                None
             }
             Action::Release { .. } => Some(TermKind::Release),
             Action::Dispose { verdict: Disposition::Scrap, .. } => Some(TermKind::Scrap),
@@ -148,10 +156,18 @@ fn note_order(
     }
     planned.iter().flatten().flat_map(|sets| sets.iter()).for_each(|set| stated.add(set.borrowed()));
     let lacks_a_plan = planned.contains(&None);
-    if (lacks_a_plan || !stated.texts.is_empty()) && is_accepted() {
+    if (lacks_a_plan || !stated.texts.is_empty() || !stamps.is_empty()) && is_accepted() {
+        stamps.into_iter().for_each(|stamp| note_stamp(stamp, names));
         names.extend(lacks_a_plan.then_some((TermKind::AnyField, Cow::default())));
         stated.note(indexing, names);
     }
+}
+
+/// A stamp gives its part the field [`STAMP_FIELD`] for each key in its credential, so a withdrawal finds it as a lot's recall would.
+fn note_stamp(stamp: &Stamp, names: &mut HashSet<TermName<'_>>) {
+    // The name, and a key in lower-case hexadecimal, are their own plain forms.
+    let named = stamp.says.credential.warrants().map(|warrant| field_name((STAMP_FIELD, &warrant.key_text())));
+    names.extend(named.map(|name| (TermKind::Field, name.into())));
 }
 
 /// The fields of one run.

@@ -163,6 +163,10 @@ impl Dossier {
 }
 
 impl Archive for Dossier {
+    fn fleet(&self) -> FleetId {
+        self.exporter.fleet()
+    }
+
     fn lane(&self, part: &str) -> Option<Arc<Lane>> {
         self.lanes.get(part).map(|proven| proven.lane.clone())
     }

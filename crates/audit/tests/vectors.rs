@@ -34,7 +34,7 @@ fn each_valid_export_gives_its_published_bytes() {
         (&VALID_2, &VALID_2, 13),
         (&VALID_3, &VALID_3, 6),
         (&VALID_4, &VALID_4, 7),
-        (&VALID_6, &VALID_6, 2),
+        (&VALID_6, &VALID_6, 10),
     ] {
         assert!(names(folder).len() >= least);
         for name in names(folder) {
@@ -77,7 +77,7 @@ fn each_invalid_export_is_refused_for_its_published_reason() {
         let run = format!("the run of part \"PN-48213/SN-0012345\" that ends at height {height}");
         format!("pack 1, item 0 ({run}): a run has no proof, and no proven run by its writer descends from it\n").into()
     };
-    for (folder, least) in [(&INVALID, 50), (&INVALID_2, 5), (&INVALID_3, 4), (&INVALID_4, 4), (&INVALID_6, 3)] {
+    for (folder, least) in [(&INVALID, 50), (&INVALID_2, 5), (&INVALID_3, 4), (&INVALID_4, 4), (&INVALID_6, 17)] {
         assert!(names(folder).len() >= least);
         for name in names(folder) {
             let Err(fault) = Dossier::open(contents(folder, name, "export"), None) else { panic!("{name} passed") };

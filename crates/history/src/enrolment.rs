@@ -49,17 +49,17 @@ impl Grant {
     }
 }
 
-/// An issuer's key, the id that it grants, and the signature.
-type Signed = (PublicKey, WriterId, [u8; 64]);
+/// An issuer's key, the id or the warrant's digest that it grants, and the signature.
+type Signed = (PublicKey, [u8; 32], [u8; 64]);
 
 /// Grants that passed lately, by the first byte of their ids. A newcomer's are in its handshake, and again in its first pack.
 static PASSED: Mutex<[Option<Signed>; 256]> = Mutex::new([None; _]);
 
 /// No thread ever waits for another here.
-fn verify_grant(signed @ (key, id, signature): Signed) -> Result<(), Invalid> {
-    let place = usize::from(id.0[0]);
+pub(crate) fn verify_grant(signed @ (key, id, signature): Signed) -> Result<(), Invalid> {
+    let place = usize::from(id[0]);
     if !PASSED.try_lock().is_ok_and(|passed| passed[place] == Some(signed)) {
-        verify(&Checker::new(key), &id.0, &signature, "an enrolment")?;
+        verify(&Checker::new(key), &id, &signature, "an enrolment")?;
         PASSED.try_lock().into_iter().for_each(|mut passed| passed[place] = Some(signed));
     }
     Ok(())
@@ -73,13 +73,13 @@ pub struct CheckedGrants(BTreeSet<Signed>);
 impl CheckedGrants {
     /// The founding grant and the newest grants of these enrolments, as far as `signers` can confirm them. One root has signed nearly all.
     pub fn confirmed<'a>(enrolments: impl Iterator<Item = &'a Enrolment>, signers: &Signers) -> CheckedGrants {
-        let newest = |it: &Enrolment| Some((it.grants.iter().nth_back(1)?.key, it.id, it.own().signature));
+        let newest = |it: &Enrolment| Some((it.grants.iter().nth_back(1)?.key, it.id.0, it.own().signature));
         let mut enrolments = enrolments.peekable();
         let founding =
-            enrolments.peek().map(|it| (it.grants[0].key, it.grants[0].id(it.fleet), it.grants[0].signature));
+            enrolments.peek().map(|it| (it.grants[0].key, it.grants[0].id(it.fleet).0, it.grants[0].signature));
         let grants = Vec::from_iter(enrolments.filter_map(newest).chain(founding));
         let confirmed =
-            signers.confirm(&Vec::from_iter(grants.iter().map(|(key, id, signature)| (key, &id.0, signature))));
+            signers.confirm(&Vec::from_iter(grants.iter().map(|(key, id, signature)| (key, id, signature))));
         CheckedGrants(
             grants.into_iter().zip(confirmed).filter_map(|(grant, is_valid)| is_valid.then_some(grant)).collect(),
         )
@@ -151,7 +151,7 @@ impl Enrolment {
             if issuer.role != Role::Root {
                 return Err(Invalid::Role { role: issuer.role, what: "an enrolment" });
             }
-            let signed = (issuer.key, grant.id(fleet), grant.signature);
+            let signed = (issuer.key, grant.id(fleet).0, grant.signature);
             if !checked.0.contains(&signed) {
                 verify_grant(signed)?;
                 checked.0.insert(signed);
@@ -206,9 +206,13 @@ impl SecretKey {
         self.0.verifying_key().to_bytes()
     }
 
+    pub(crate) fn sign(&self, digest: &[u8; 32]) -> [u8; 64] {
+        self.0.sign(digest).to_bytes()
+    }
+
     fn grant(&self, fleet: FleetId, key: PublicKey, name: &str, role: Role) -> Grant {
         let mut grant = Grant { key, name: name.to_owned(), role, signature: [0; 64] };
-        grant.signature = self.0.sign(&grant.id(fleet).0).to_bytes();
+        grant.signature = self.sign(&grant.id(fleet).0);
         grant
     }
 }
@@ -278,6 +282,6 @@ impl Identity {
 
     /// Signs an id. Ids of different kinds never collide, so a signature cannot be moved to another kind of object.
     pub fn sign(&self, digest: &[u8; 32]) -> [u8; 64] {
-        self.key.0.sign(digest).to_bytes()
+        self.key.sign(digest)
     }
 }

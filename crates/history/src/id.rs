@@ -23,6 +23,10 @@ pub enum Domain {
     LaneFrontier = b'L',
     Statement = b't',
     Era = b'a',
+    Warrant = b'W',
+    StampDigest = b'S',
+    Stamp = b'I',
+    Evidence = b'E',
 }
 
 impl Domain {
@@ -152,6 +156,8 @@ ids! {
     EffectId,
     /// The hash of an idempotency key.
     KeyId,
+    /// The hash of a stamp, with its signature.
+    StampId,
     /// A node of a Merkle tree, or a history hash.
     Hash,
 }

@@ -6,7 +6,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 use twinlaw_history::{WriterId, entry};
 use twinlaw_laws::testing::Site;
-use twinlaw_laws::{Archive, Check, Order, Rejudge, Stamp, judge, parse_patches, reading, replay, trail_lines};
+use twinlaw_laws::{Archive, Check, Order, Rejudge, Sitting, judge, parse_patches, reading, replay, trail_lines};
 
 const CHARACTERISTICS: usize = 125;
 const P: &str = "PN-48213/SN-0012345";
@@ -56,7 +56,7 @@ fn concurrent_plants(plants: u8, orders: usize) {
         let round: Vec<_> = (0..plants).map(|plant| {
             let json = json!({"key": format!("{plant}-{}", whole.log.len()), "by": "q", "steps": [{"kind": "hold", "part": P, "ref": "H", "text": ""}]});
             let order = Order::parse(json.to_string().as_bytes()).unwrap();
-            let mut judgement = judge(&order, &Stamp { at: Default::default(), token: "", root: None }, &mut &whole).unwrap();
+            let mut judgement = judge(&order, &Sitting { fleet: Default::default(), at: Default::default(), token: "", root: None }, &mut &whole).unwrap();
             judgement.writes.remove(0).into_run(WriterId([plant; 32]), [0; 8]).unwrap()
         }).collect();
         round.into_iter().for_each(|run| whole.admit(run.into()));

@@ -5,7 +5,7 @@
 //! - The ordered law is [`judge`], and [`Rejudge`] holds stored receipts to it.
 //! - JSON goes out through [`reading`] and [`trail`], and tables through [`rows`].
 //!
-//! `docs/laws.md` gives every rule and every schema.
+//! `docs/laws.md` and `docs/stamp-laws.md` give every rule and every schema.
 
 mod ancestry;
 mod deep;
@@ -26,7 +26,8 @@ pub use input::{
     BadInput, Bearing, Concern, Draft, Heard, News, Order, Place, TurningPoint, Verdict, Verdicts, Warning,
     mark_as_keyed, mark_as_loaded, meet_recalls, parse_patches, seen_for,
 };
-pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lanes, Rejudge, Stamp, judge, judge_by};
+pub use input::{PEOPLE, as_text, check_role, check_sound, from_text};
+pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lanes, Rejudge, Sitting, judge, judge_by};
 pub use ordered::{Rehearsal, Turn, explain, rehearse, turn_of};
 pub use output::{graph, json_value, reading, time_text, trail, trail_after, trail_lines};
 pub use past::{Past, Way};
@@ -35,5 +36,6 @@ pub use state::{
     STAND_IN, State, Stated, Status, ToDo, VALUE_STAND_IN, Zone, end_mark, is_of_a_load, is_of_a_revocation, order_of,
     place_in_call, replay, replay_at,
 };
+pub use state::{CLOCK_TOLERANCE_MS, NeedState, Occasion, ShownNeed, ShownStamp, UNSTAMPED_HOLD, Withdrawal};
 pub use state::{LoadOption, Loading, OWED_KEY, REPLACED, RowTime, STRUCK_HOLD};
 pub use version::{Laws, UnknownLaws};

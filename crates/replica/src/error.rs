@@ -96,6 +96,12 @@ pub struct Error {
 }
 
 impl Error {
+    pub fn stamps_need_finalising() -> Error {
+        let detail = "stamps, grants, needs and rework-verified need a finalised fleet, and this node has not heard that the fleet is: \
+                      once every node is upgraded, run `twinlaw schema FLEET 6`, and sync";
+        Error::new(Code::BadInput, detail)
+    }
+
     pub fn new(kind: Code, detail: impl Into<String>) -> Self {
         Error { kind, detail: detail.into(), retry_after_ms: RETRY_AFTER_MS, unfetched: None, is_below_floor: false }
     }

@@ -5,6 +5,7 @@
 //! - `random FOLDER FIRST_SEED COUNT` writes `SEED.export` for seeded random histories. A few are invalid.
 //! - `doubts FOLDER FIRST_SEED COUNT` does so for histories in which it is in doubt which came first.
 //! - `recalls FOLDER FIRST_SEED COUNT` does so for recalls of lots, and since a time.
+//! - `stamps FOLDER FIRST_SEED COUNT` does so for stamps, needs and withdrawals.
 
 mod corrected;
 mod doubted;
@@ -14,6 +15,7 @@ mod invalid;
 mod random;
 mod recalled;
 mod retried;
+mod stamped;
 mod stated;
 mod stencilled;
 mod valid;
@@ -28,19 +30,20 @@ fn main() -> io::Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match &arguments[..] {
         [kind, folder] if kind == "vectors" => write_vectors(Path::new(folder)),
-        [kind, folder, first, count] if ["random", "doubts", "recalls"].contains(&&**kind) => {
+        [kind, folder, first, count] if ["random", "doubts", "recalls", "stamps"].contains(&&**kind) => {
             let [first, count] = [first, count].map(|number| number.parse::<u64>().map_err(io::Error::other));
             fs::create_dir_all(folder)?;
             let path = |seed| Path::new(folder).join(format!("{seed}.export"));
             let export = |seed| match &**kind {
                 "random" => random::export(seed).0,
                 "doubts" => doubted::export(seed),
+                "stamps" => stamped::export(seed),
                 _ => recalled::export(seed),
             };
             (first?..).take(count? as usize).try_for_each(|seed| fs::write(path(seed), export(seed)))
         }
         _ => Err(io::Error::other(
-            "give `vectors FOLDER`, or `random`, `doubts` or `recalls` with `FOLDER FIRST_SEED COUNT`",
+            "give `vectors FOLDER`, or `random`, `doubts`, `recalls` or `stamps` with `FOLDER FIRST_SEED COUNT`",
         )),
     }
 }
@@ -56,6 +59,7 @@ fn write_vectors(folder: &Path) -> io::Result<()> {
     write_set(&folder.join("laws-4"), recalled::valid(), Vec::new())?;
     write_set(&folder.join("laws-4"), stencilled::valid(), stencilled::invalid())?;
     write_set(&folder.join("laws-6"), finalised::valid(), finalised::invalid())?;
+    write_set(&folder.join("laws-6"), stamped::valid(), stamped::invalid())?;
     write_other_readings(&folder.join("laws-6/valid"), &folder.join("laws-6/valid"))?;
     write_other_readings(&folder.join("laws-4/valid"), &folder.join("laws-4/valid"))?;
     write_other_readings(&folder.join("valid"), &folder.join("laws-2/of-version-1"))?;

@@ -8,8 +8,8 @@ use twinlaw_audit::Sighting;
 use twinlaw_history::entry::{Entry, Plan, Time};
 use twinlaw_history::*;
 use twinlaw_laws::{
-    Draft, Heard, Judgement, Lanes, Laws, Order, RECALLS, Since, Stamp, State, judge_by, mark_as_keyed, mark_as_loaded,
-    meet_recalls, parse_patches, seen_for,
+    Draft, Heard, Judgement, Lanes, Laws, Order, RECALLS, Since, Sitting, State, judge_by, mark_as_keyed,
+    mark_as_loaded, meet_recalls, parse_patches, seen_for,
 };
 
 pub const NORTH: &str = "plant-north";
@@ -161,7 +161,8 @@ impl World {
         key.into_iter().for_each(|nonce| mark(&mut drafts, nonce, node.generation, now));
         let seen = seen_for(&state, &drafts);
         let header = Header { part: part.into(), nonce: key.unwrap_or(node.nonce), parents: lane.heads(), seen };
-        let mut run = RunBuilder::in_schema(self.laws.schema_of_patches(), node.identity.id(), &header);
+        let schema = drafts.iter().find(|it| it.stamp().is_some()).map_or(self.laws.schema_of_patches(), Draft::schema);
+        let mut run = RunBuilder::in_schema(schema, node.identity.id(), &header);
         for draft in drafts {
             self.photos.extend(draft.photo.iter().map(|(_, bytes)| bytes.clone()));
             run.push(&draft.entry(&state, now));
@@ -184,8 +185,13 @@ impl World {
 
     pub fn decide(&mut self, name: &str, order: &Order) -> Judgement {
         self.plans.extend(order.plans().map(|(id, plan)| (*id, plan.clone())));
-        let stamp = Stamp { at: self.tick(), token: "api", root: self.nodes["root"].tip.map(|tip| tip.number) };
-        judge_by(self.laws, order, &stamp, &mut Holder(self, name)).unwrap()
+        let sitting = Sitting {
+            fleet: self.identity("root").fleet(),
+            at: self.tick(),
+            token: "api",
+            root: self.nodes["root"].tip.map(|tip| tip.number),
+        };
+        judge_by(self.laws, order, &sitting, &mut Holder(self, name)).unwrap()
     }
 
     pub fn commit(&mut self, name: &str, judgement: Judgement) {

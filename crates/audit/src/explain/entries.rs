@@ -1,6 +1,6 @@
 //! What one entry says, in a line.
 
-use super::optional;
+use super::{optional, stamps};
 use twinlaw_history::entry::{Action, Body, FieldsRef, Receipt, Resolved, Step, Submission, Suspect, Time, Voided};
 
 pub(super) fn patch(body: &Body<'_>) -> String {
@@ -20,6 +20,7 @@ pub(super) fn patch(body: &Body<'_>) -> String {
             let about = optional(" on ", f.characteristic) + &optional(", ref ", f.reference);
             format!("{}{about}: {}", f.code.escape_debug(), quote(f.text))
         }
+        Body::Stamp(stamp) => format!("in the name of {}", stamps::stamp(stamp)),
         Body::Note { text, .. } => quote(text),
         Body::Tag { tag } | Body::Untag { tag, .. } => quote(tag),
         Body::Count { counter, delta } => format!("{} by {delta}", quote(counter)),
@@ -50,7 +51,11 @@ fn step(step: &Step) -> String {
     let bound =
         |since: &Option<Time>| since.map_or(String::new(), |at| format!(" since {}", super::time(at.unix_ms())));
     let asked = match &step.action {
-        Action::Revise { revision, .. } => format!(" to {}", quote(revision)),
+        Action::Revise { revision, needs, .. } => {
+            format!(" to {}{}", quote(revision), needs.as_deref().map(stamps::needs).unwrap_or_default())
+        }
+        Action::Stamp(stamp) => format!(" in the name of {}", stamps::stamp(stamp)),
+        Action::Grant(credential) => format!(" {}", stamps::grant(credential)),
         Action::Hold { reference, text } => format!(" {}: {}", reference.escape_debug(), quote(text)),
         Action::Lift { hold } => format!(" {}", hold.escape_debug()),
         Action::Dispose { finding, verdict, .. } => format!(" of {} as {verdict}", finding.escape_debug()),

@@ -65,6 +65,7 @@ impl View<'_> {
             ));
         }
         dossier.tell_revocations(&mut report);
+        self.tell_stampers(&mut report);
         self.tell_unchecked(&mut report, components.iter().map(|(_, part)| part.as_str()).collect());
         report.0
     }

@@ -30,7 +30,7 @@ impl View<'_> {
     pub fn why(&self) -> String {
         let (narrator, receipts) = (Narrator::new(self), self.receipts());
         let names = self.accepted_steps(|step, _, _| match &step.action {
-            Action::Revise { revision, plan } => Some((*plan, revision.clone())),
+            Action::Revise { revision, plan, .. } => Some((*plan, revision.clone())),
             _ => None,
         });
         let (broken_plans, revision_names) = (self.broken_plans(&narrator.reading), names.into_iter().collect());
@@ -50,6 +50,8 @@ impl View<'_> {
             self.lane.heads()
         ));
         why.tell_grounds();
+        self.tell_needs(&mut why.report);
+        self.tell_stampers(&mut why.report);
         why.tell_components(&components, &deep.with_findings);
         for release in why.narrator.list("releases").to_vec().iter().take(RELEASES_TOLD_MAX) {
             why.tell_release(release);

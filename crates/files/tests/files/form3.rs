@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use twinlaw_files::Options;
 use twinlaw_history::entry::{Plan, Time};
 use twinlaw_history::{Basis, Header, Lane, PlanId, RunBuilder, WriterId};
-use twinlaw_laws::{Lanes, Order, Since, Stamp, State};
+use twinlaw_laws::{Lanes, Order, Since, Sitting, State};
 
 use crate::{alone, convert, for_part, qif};
 
@@ -52,7 +52,12 @@ impl Part {
         let order = json!({"key": self.lane.entries().to_string(), "by": "quality", "steps": steps});
         let order = Order::parse(order.to_string().as_bytes()).unwrap();
         self.plans.extend(order.plans().map(|(id, plan)| (*id, plan.clone())));
-        let judged = twinlaw_laws::judge(&order, &Stamp { at: Time::default(), token: "t", root: None }, self).unwrap();
+        let judged = twinlaw_laws::judge(
+            &order,
+            &Sitting { fleet: Default::default(), at: Time::default(), token: "t", root: None },
+            self,
+        )
+        .unwrap();
         for write in judged.writes {
             self.lane.add(write.into_run(WriterId([2; 32]), [0; 8]).unwrap().into());
         }

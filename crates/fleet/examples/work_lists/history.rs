@@ -13,7 +13,7 @@ use twinlaw_fleet::workload::{EPOCH_MS, Node, Part, Workload, orders};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Entry, Patch, Plan, Time};
 use twinlaw_history::*;
-use twinlaw_laws::{Lanes, Order, Since, Stamp, State, judge};
+use twinlaw_laws::{Lanes, Order, Since, Sitting, State, judge};
 use twinlaw_store::{LogPosition, Outcome, Source, Store};
 
 /// How long it takes until other plants build on a tick, and on a shift.
@@ -79,7 +79,9 @@ impl Fleet {
                 items.extend(self.plans.insert(*id, plan.clone()).is_none().then(|| Item::Plan(plan.to_cbor().into())));
             }
             let at = Time::saturating_from_unix_ms(EPOCH_MS + self.now_us / 1_000);
-            for write in judge(&order, &Stamp { at, token: "owner", root: None }, self)?.writes {
+            for write in
+                judge(&order, &Sitting { fleet: Default::default(), at, token: "owner", root: None }, self)?.writes
+            {
                 let run = write.into_run(self.plant, *self.plant.0.first_chunk().expect("an id has 32 bytes"))?;
                 self.add(&run, TICK_DELAY_US)?;
                 items.push(Item::Run(run));

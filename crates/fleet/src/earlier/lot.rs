@@ -8,7 +8,7 @@ use twinlaw_history::entry::{Action, Body, Disposition, Entry, Flag, Patch, Plan
 use twinlaw_history::{
     Basis, EntryId, Header, Item, Nonce, Pack, PlanId, Role, Run, RunBuilder, Tip, WriterId, seal_suffix,
 };
-use twinlaw_laws::{Lanes, Order, Since, Stamp, State, judge};
+use twinlaw_laws::{Lanes, Order, Since, Sitting, State, judge};
 
 use super::Earlier;
 use crate::workload::inspection::Inspector;
@@ -62,8 +62,9 @@ impl Lane<'_> {
         let plan = matches!(actions[0], Action::Revise { .. }).then(|| self.plan.clone());
         let steps = actions.into_iter().map(|action| (self.part.clone(), Step::new(action)));
         let order = Order::new(key, "quality-4".into(), steps.collect(), plan);
-        let stamp = Stamp { at: Time::saturating_from_unix_ms(at_ms), token: "owner", root: None };
-        let write = judge(&order, &stamp, self)?.writes.pop().context("an order writes to its lane")?;
+        let sitting =
+            Sitting { fleet: Default::default(), at: Time::saturating_from_unix_ms(at_ms), token: "owner", root: None };
+        let write = judge(&order, &sitting, self)?.writes.pop().context("an order writes to its lane")?;
         self.add(write.into_run(plant, self.nonce)?)
     }
 }
@@ -92,7 +93,7 @@ impl Earlier<'_> {
                 Lane { part: part.to_string(), plan, nonce, state: State::default(), heads: Basis::default() };
             let key = |index: u32| format!("eo-{serial}-{index}");
             if shape.earlier_orders > 0 {
-                let revise = Action::Revise { revision: REVISIONS[0].into(), plan: plan.0 };
+                let revise = Action::Revise { revision: REVISIONS[0].into(), plan: plan.0, needs: None };
                 lot.revisions.push(lane.order(plant_id, key(0), inspector.clock_ms, vec![revise])?);
                 lot.families.push(part.family());
             }

@@ -30,6 +30,10 @@ impl Stored {
 }
 
 impl Archive for Stored {
+    fn fleet(&self) -> twinlaw_history::FleetId {
+        self.held.fleet()
+    }
+
     fn lane(&self, part: &str) -> Option<Arc<Lane>> {
         let runs = self.held.load(part, &self.held.lane(part, LogPosition(0)).unwrap()).unwrap();
         Some(Arc::new(runs.into_iter().map(Arc::new).collect()))

@@ -23,3 +23,12 @@ pub const MAX_FIELD_TEXT_BYTES: usize = 4096;
 /// The distance from a further value to its result, either way.
 pub const MAX_TIE: u16 = 1024;
 pub const MAX_ROW_MARK: u64 = 1 << 62;
+/// A role, or the operation of a stamp.
+pub const MAX_ROLE_BYTES: usize = 64;
+/// The roles of one warrant.
+pub const MAX_ROLES: usize = 16;
+pub const MAX_PERSON_BYTES: usize = 128;
+/// The needs in each of a revision's lists.
+pub const MAX_NEEDS: usize = 8;
+/// A role, `@` and an operation.
+pub const MAX_NEED_BYTES: usize = 2 * MAX_ROLE_BYTES + 1;

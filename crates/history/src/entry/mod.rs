@@ -17,12 +17,14 @@ mod shape;
 mod sketch;
 pub(crate) mod skim;
 mod spelling;
+mod stamp;
 mod submission;
 mod suspect;
 #[cfg(test)]
 mod tests;
 mod tie;
 mod usual_order;
+mod warrant;
 mod words;
 
 pub use decimal::{BadDecimal, Decimal};
@@ -36,19 +38,27 @@ pub use scan::{Law, Summary, scan};
 pub(crate) use scan::{is_order, law_of, scan_in};
 pub use sketch::Sketch;
 pub use spelling::{PlainField, firm_gauge, is_same_field_name, is_same_gauge, plain_gauge};
+pub use stamp::{Meaning, Needs, STAMP_FIELD, STAMP_SINCE_FIELD, Stamp, Unsigned};
 pub use submission::{Share, Submission};
 pub use suspect::Suspect;
 pub use tie::Tie;
 pub(crate) use usual_order::{usual_order_id, usual_order_plan};
+pub use warrant::{Credential, REGISTRAR, Unsound, Warrant};
 pub use words::{Disposition, Reason, Taken, Verdict};
 
 use crate::cbor::{Malformed, Reader, Writer};
 use record::Record;
 
-/// Kinds below this are patches.
 pub(crate) const SUBMISSION: u64 = 7;
 const RECEIPT: u64 = 8;
 const JOIN: u64 = 9;
+const STAMP: u64 = 10;
+
+/// Whether entries of this kind are patches.
+#[inline]
+pub(crate) fn is_patch(kind: u64) -> bool {
+    kind < SUBMISSION || kind == STAMP
+}
 
 /// One entry of a lane. Its part, writer and parents are in its run's header.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -1,6 +1,6 @@
 use super::limits::MAX_IDS;
 use super::record::{self, Field, Maybe, Record, maybe, owned_name, owned_text, set, unless_empty};
-use super::{Disposition, Fields, Suspect, Taken, Time};
+use super::{Credential, Disposition, Fields, Needs, Stamp, Suspect, Taken, Time};
 use crate::cbor::{Codec, Malformed, Reader, Writer};
 use crate::{Basis, Domain, EffectId, EntryId, Hash, KeyId, OrderId, PlanId, WriterId};
 use sha2::Digest;
@@ -20,6 +20,7 @@ pub enum Action {
     Revise {
         revision: String,
         plan: PlanId,
+        needs: Option<Box<Needs>>,
     },
     Hold {
         reference: String,
@@ -81,6 +82,9 @@ pub enum Action {
         what: Resolved,
         text: String,
     },
+    Stamp(Box<Stamp>),
+    /// Puts a warrant on the record. No rule reads it.
+    Grant(Credential),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -155,7 +159,7 @@ pub fn effect_id(order: &OrderId, index: u32) -> EffectId {
 impl Action {
     /// The `kind` that users type.
     pub fn kind(&self) -> &'static str {
-        const KINDS: [&str; 21] = [
+        const KINDS: [&str; 24] = [
             "revise",
             "hold",
             "lift",
@@ -177,6 +181,9 @@ impl Action {
             "hold",
             "recall",
             "void",
+            "revise",
+            "stamp",
+            "grant",
         ];
         KINDS[self.number() as usize]
     }
@@ -184,10 +191,12 @@ impl Action {
     /// The first schema that has it.
     pub fn schema(&self) -> u64 {
         match self.number() {
+            _ if matches!(self, Action::Dispose { verdict: Disposition::ReworkVerified, .. }) => 6,
             ..8 => 1,
             8..13 => 2,
             13 => 3,
-            _ => 4,
+            14..21 => 4,
+            _ => 6,
         }
     }
 
@@ -210,7 +219,10 @@ impl Action {
 
     fn number(&self) -> u64 {
         match self {
-            Action::Revise { .. } => 0,
+            Action::Revise { needs: None, .. } => 0,
+            Action::Revise { .. } => 21,
+            Action::Stamp(_) => 22,
+            Action::Grant(_) => 23,
             Action::Hold { .. } => 1,
             Action::Lift { .. } => 2,
             Action::Dispose { .. } => 3,
@@ -244,7 +256,7 @@ impl Step {
 
     /// The first schema that has all that it says.
     pub fn schema(&self) -> u64 {
-        if self.fields.is_empty() { self.action.schema() } else { 4 }
+        self.action.schema().max(if self.fields.is_empty() { 1 } else { 4 })
     }
 
     /// The step's part, given the part of the lane that holds it.
@@ -262,7 +274,10 @@ impl Step {
             );
         };
         match &self.action {
-            Action::Revise { revision, plan } => write(&[revision, plan]),
+            Action::Revise { revision, plan, needs: None } => write(&[revision, plan]),
+            Action::Revise { revision, plan, needs: Some(needs) } => write(&[revision, plan, needs]),
+            Action::Stamp(stamp) => write(&[stamp]),
+            Action::Grant(credential) => write(&[credential]),
             Action::Hold { reference, text } => write(&[reference, text]),
             Action::Lift { hold } => write(&[hold]),
             Action::Dispose { finding, verdict, text } => write(&[finding, verdict, &maybe(text)]),
@@ -319,7 +334,13 @@ impl Codec for Step {
     fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
         let mut f = Record::open(r)?;
         let action = match f.required(Reader::uint)? {
-            0 => Action::Revise { revision: f.required(owned_name)?, plan: f.required(PlanId::decode)? },
+            kind @ (0 | 21) => Action::Revise {
+                revision: f.required(owned_name)?,
+                plan: f.required(PlanId::decode)?,
+                needs: (kind == 21).then(|| f.required(Codec::decode)).transpose()?,
+            },
+            22 => Action::Stamp(f.required(Codec::decode)?),
+            23 => Action::Grant(f.required(Codec::decode)?),
             1 => Action::Hold { reference: f.required(owned_name)?, text: f.required(owned_text)? },
             2 => Action::Lift { hold: f.required(owned_name)? },
             3 => Action::Dispose {

@@ -1,6 +1,6 @@
 use super::limits::{MAX_DELTA, MAX_IDS, MAX_PHOTO_BYTES, MAX_ROW_MARK};
 use super::record::{self, Field, Record, maybe, name, positive, set, text, unless_zero};
-use super::{Decimal, FieldsRef, Tie, Verdict};
+use super::{Decimal, FieldsRef, Stamp, Tie, Verdict};
 use crate::cbor::{Codec, Malformed, Reader, Writer};
 use crate::{EntryId, PhotoId};
 
@@ -72,6 +72,7 @@ pub enum Body<'a> {
         delta: i64,
     },
     Correct(Correction<'a>),
+    Stamp(Box<Stamp>),
 }
 
 /// It has a value, a verdict or both.
@@ -123,7 +124,10 @@ pub struct Attachment<'a> {
 impl<'a> Body<'a> {
     /// The `kind` that users type.
     pub fn kind(&self) -> &'static str {
-        ["measure", "flag", "note", "tag", "untag", "count", "correct"][self.number() as usize]
+        match self {
+            Body::Stamp(_) => "stamp",
+            _ => ["measure", "flag", "note", "tag", "untag", "count", "correct"][self.number() as usize],
+        }
     }
 
     #[inline]
@@ -152,6 +156,7 @@ impl<'a> Body<'a> {
             Body::Untag { .. } => 4,
             Body::Count { .. } => 5,
             Body::Correct(_) => 6,
+            Body::Stamp(_) => super::STAMP,
         }
     }
 }
@@ -164,7 +169,11 @@ impl<'a> Patch<'a> {
 
     /// The first schema that has all that it says.
     pub fn schema(&self) -> u64 {
-        if self.fields.is_empty() && self.body.additions() == (None, 0) && self.row_mark == 0 { 1 } else { 4 }
+        match self.body {
+            Body::Stamp(_) => 6,
+            _ if self.fields.is_empty() && self.body.additions() == (None, 0) && self.row_mark == 0 => 1,
+            _ => 4,
+        }
     }
 
     /// Writes the patch as an entry.
@@ -199,12 +208,13 @@ impl<'a> Patch<'a> {
             Body::Untag { tag, adds } => write(&[tag, adds]),
             Body::Count { counter, delta } => write(&[counter, delta]),
             Body::Correct(c) => write(&[&c.target, &c.text, &maybe(&c.value), &maybe(&c.verdict)]),
+            Body::Stamp(stamp) => write(&[stamp]),
         }
     }
 
     #[inline(always)]
     pub(super) fn read(kind: u64, f: &mut Record<'_, 'a>) -> Result<Self, Malformed> {
-        f.check(kind < super::SUBMISSION, "a known kind of entry")?;
+        f.check(super::is_patch(kind), "a known kind of entry")?;
         let (at, by) = (f.required(Time::decode)?, f.optional(name)?);
         let body = if kind == 0 { Body::Measure(Measure::read(f)?) } else { Body::read_other(kind, f)? };
         let mut patch = Patch { by, source: f.optional(name)?, ..Patch::new(at, body) };
@@ -280,6 +290,7 @@ impl<'a> Body<'a> {
                 f.check((-MAX_DELTA..=MAX_DELTA).contains(&delta), "a delta of less than 2^53 in size")?;
                 Body::Count { counter, delta }
             }
+            super::STAMP => Body::Stamp(f.required(Codec::decode)?),
             _ => Body::Correct(Correction {
                 target: f.required(EntryId::decode)?,
                 text: f.required(text)?,

@@ -2,7 +2,7 @@ use super::limits::{MAX_BLOCKERS, MAX_NAME_BYTES, MAX_STEPS};
 use super::record::{self, Record, ascends, maybe, owned_name, set, unless_empty};
 use super::{Action, Reason, Resolved, Submission, Time};
 use crate::cbor::{Codec, Malformed, Reader, Writer};
-use crate::{Basis, EffectId, EntryId, SealNumber, cbor_enum};
+use crate::{Basis, EffectId, EntryId, SealNumber, StampId, cbor_enum};
 
 /// A plant's decision on the submission just before it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -21,6 +21,8 @@ pub struct Receipt {
     pub rejection: Option<Rejection>,
     /// The order let the plant judge a release although it might be out of touch with the fleet.
     pub allow_stale: bool,
+    /// The stamps that met the needs of the steps that passed, each after its step's index in the whole order. They ascend.
+    pub stamps: Vec<(u32, StampId)>,
 }
 
 /// The ids that one step resolved in one lane. Every list ascends.
@@ -58,7 +60,7 @@ pub enum Outcome {
         replaces: Vec<EffectId>,
         ends: Vec<EffectId>,
     },
-    /// Of a step that resolves nothing and is no void: a `piece`, `clear` or `recall`.
+    /// Of a step that resolves nothing and is no void: a `piece`, `clear`, `recall`, `stamp` or `grant`.
     Noted,
     /// `recalls` are those of the gauge that were open.
     RecallEnded {
@@ -145,6 +147,7 @@ impl Outcome {
                 ascends(replaces) && ascends(revisions) && ascends(covers)
             }
             (Outcome::Noted, Action::Piece { .. } | Action::Clear { .. } | Action::Recall { .. }) => true,
+            (Outcome::Noted, Action::Stamp(_) | Action::Grant(_)) => true,
             (Outcome::RecallEnded { recalls }, Action::EndRecall { .. }) => ascends(recalls),
             (Outcome::Resolved { doubts }, Action::Resolve { what: Resolved::Patches { .. }, .. }) => ascends(doubts),
             (Outcome::EndResolved { gauge, round, .. }, Action::Resolve { what: Resolved::End { .. }, .. }) => {
@@ -156,18 +159,26 @@ impl Outcome {
 }
 
 impl Receipt {
-    /// Whether it has an outcome of the right kind for each step before the one that failed, and no others.
+    /// Whether it has an outcome of the right kind for each step before the one that failed, and no others. Only those steps may list stamps.
     pub fn answers(&self, submission: &Submission) -> bool {
         let failed = self.rejection.as_ref().map_or(u32::MAX, |rejection| rejection.step);
         let mut outcomes = self.outcomes.iter();
         let mut passed = submission.indexed_steps().take_while(|(index, _)| *index < failed);
         passed.all(|(_, step)| outcomes.next().is_some_and(|outcome| outcome.is_well_formed_for(&step.action)))
             && outcomes.next().is_none()
+            && self.stamps.iter().all(|(index, _)| *index < failed && submission.has_step(*index))
+    }
+
+    /// The stamps that the step with this index in the whole order lists, ascending.
+    pub fn stamps_of(&self, index: u32) -> Vec<StampId> {
+        let from = self.stamps.partition_point(|(step, _)| *step < index);
+        self.stamps[from..].iter().take_while(|(step, _)| *step == index).map(|(_, id)| *id).collect()
     }
 
     /// The first schema that has all that it says.
     pub fn schema(&self) -> u64 {
         match self.rejection.as_ref().map(|it| it.reason) {
+            reason if reason > Some(Reason::RecallInDoubt) || !self.stamps.is_empty() => 6,
             Some(reason) if reason > Reason::NoSuchRecall => 4,
             reason if reason > Some(Reason::Cycle) || self.allow_stale => 2,
             _ => 1,
@@ -176,7 +187,7 @@ impl Receipt {
 
     /// Writes the receipt as an entry.
     pub fn encode(&self, w: &mut Writer<'_>) {
-        let Receipt { at, token, root, outcomes, named, rejection, allow_stale } = self;
+        let Receipt { at, token, root, outcomes, named, rejection, allow_stale, stamps } = self;
         let allow_stale = allow_stale.then_some(true);
         record::write(
             w,
@@ -189,6 +200,7 @@ impl Receipt {
                 &unless_empty(named),
                 &maybe(rejection),
                 &maybe(&allow_stale),
+                &unless_empty(stamps),
             ],
         );
     }
@@ -207,7 +219,9 @@ impl Receipt {
         let allow_stale = f.optional(Reader::bool)?;
         f.check(allow_stale != Some(false), "true or nothing for allow_stale")?;
         let (named, allow_stale) = (named.unwrap_or_default(), allow_stale.is_some());
-        Ok(Receipt { at, token, root, outcomes, named, rejection, allow_stale })
+        let stamps = f.optional(|r| set(r, usize::MAX))?;
+        f.check(stamps.as_ref().is_none_or(|stamps| !stamps.is_empty()), "one or more stamps")?;
+        Ok(Receipt { at, token, root, outcomes, named, rejection, allow_stale, stamps: stamps.unwrap_or_default() })
     }
 }
 

@@ -54,7 +54,7 @@ pub(crate) fn is_order(entries: &[u8]) -> bool {
 /// Of well-formed entries.
 pub(crate) fn law_of(entries: &[u8]) -> Law {
     let mut r = Reader::new(entries);
-    if r.array().and_then(|_| r.uint()).is_ok_and(|kind| kind < super::SUBMISSION) { Law::Merge } else { Law::Ordered }
+    if r.array().and_then(|_| r.uint()).is_ok_and(super::is_patch) { Law::Merge } else { Law::Ordered }
 }
 
 /// As [`scan`], for a run whose header has `schema`.
@@ -65,7 +65,7 @@ pub(crate) fn scan_in(schema: u64, entries: &[u8]) -> Result<Summary, Malformed>
 pub(super) fn scan_any(schema: u64, entries: &[u8]) -> Result<Summary, Malformed> {
     let mut summary = Summary::plain(Law::Ordered, 0);
     let mut r = Reader::new(entries);
-    if Record::open(&mut r.clone())?.required(Reader::uint)? < super::SUBMISSION {
+    if super::is_patch(Record::open(&mut r.clone())?.required(Reader::uint)?) {
         Shapes::for_run(|shapes| scan_patches(schema, entries, shapes, &mut summary))?;
         return Ok(summary);
     }

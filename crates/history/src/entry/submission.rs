@@ -37,6 +37,11 @@ impl Submission {
         self.share.as_ref().map_or(place as u32, |share| share.indexes[place])
     }
 
+    /// Whether it has the step with this index in the whole order.
+    pub fn has_step(&self, index: u32) -> bool {
+        self.share.as_ref().map_or((index as usize) < self.steps.len(), |it| it.indexes.binary_search(&index).is_ok())
+    }
+
     /// Each step, with its index in the whole order.
     pub fn indexed_steps(&self) -> impl Iterator<Item = (u32, &Step)> {
         self.steps.iter().enumerate().map(|(place, step)| (self.index(place), step))

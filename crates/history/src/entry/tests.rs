@@ -28,6 +28,7 @@ fn order(steps: Vec<(Action, Outcome)>) -> (Submission, Receipt) {
             named: Vec::new(),
             rejection: None,
             allow_stale: false,
+            stamps: Vec::new(),
         },
     )
 }
@@ -69,7 +70,7 @@ fn runs() -> Vec<Vec<Entry<'static>>> {
     let ids = || vec![EffectId([4; 32]), EffectId([5; 32])];
     let every_step = order(vec![
         (
-            Action::Revise { revision: "B".into(), plan: PlanId([6; 32]) },
+            Action::Revise { revision: "B".into(), plan: PlanId([6; 32]), needs: None },
             Outcome::Revised { replaces: ids(), ends: ids() },
         ),
         (Action::Lift { hold: "H-1".into() }, Outcome::Lifted { hold: EffectId([4; 32]) }),

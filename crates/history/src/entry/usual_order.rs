@@ -61,7 +61,8 @@ fn submission<'a>(r: &mut Reader<'a>) -> Option<Submission<'a>> {
         (HOLD, 3) => _ = name(r).and(name(r))?,
         (LIFT | RELEASE, 2) => _ = name(r)?,
         (DISPOSE, 3 | 4) => {
-            (found.is_rework, found.is_short) = (name(r).and(Disposition::decode(r).ok())?.is_rework(), fields == 3);
+            let verdict = name(r).and(Disposition::decode(r).ok()).filter(|it| *it <= Disposition::NoDefect)?;
+            (found.is_rework, found.is_short) = (verdict.is_rework(), fields == 3);
             (found.is_short || name(r).is_some()).then_some(())?;
         }
         (RELEASE, 1) => found.is_short = true,

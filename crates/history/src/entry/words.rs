@@ -60,6 +60,7 @@ words! {
         2 Repair "repair",
         3 Scrap "scrap",
         4 NoDefect "no-defect",
+        5 ReworkVerified "rework-verified",
     }
 
     /// Why an order was rejected. `docs/laws.md` says when each applies.
@@ -84,6 +85,10 @@ words! {
         17 MismatchedField "mismatched-field",
         18 NothingInDoubt "nothing-in-doubt",
         19 RecallInDoubt "recall-in-doubt",
+        20 MissingStamp "missing-stamp",
+        21 StaleStamp "stale-stamp",
+        22 SamePerson "same-person",
+        23 NothingToVerify "nothing-to-verify",
     }
 
     /// When a `resolve` says that a patch was taken, against an order.
@@ -97,5 +102,10 @@ impl Disposition {
     /// Whether it calls for work on the part, which must then be checked.
     pub fn is_rework(self) -> bool {
         matches!(self, Disposition::Rework | Disposition::Repair)
+    }
+
+    /// Whether it accepts the part as something other than its drawing, or on a person's word alone. A revision's needs can guard it.
+    pub fn is_guarded(self) -> bool {
+        !matches!(self, Disposition::Rework | Disposition::Scrap)
     }
 }

@@ -119,6 +119,7 @@ fn schema_2_is_for_orders_and_only_it_has_the_new_steps_and_fields() {
                 named: vec![],
                 rejection,
                 allow_stale,
+                stamps: Vec::new(),
             })),
         ]
     };

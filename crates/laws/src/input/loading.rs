@@ -39,7 +39,7 @@ impl Draft {
             Body::Flag(_) => Bearing::Fails,
             _ if fails => Bearing::Fails,
             Body::Measure(measure) if state.trial_of(&measure).is_unjudged(state.laws()) => Bearing::Unknown,
-            Body::Count { .. } | Body::Correct(_) => Bearing::Unknown,
+            Body::Count { .. } | Body::Correct(_) | Body::Stamp(_) => Bearing::Unknown,
             Body::Measure(_) | Body::Note { .. } | Body::Tag { .. } | Body::Untag { .. } => Bearing::Harmless,
         })
     }

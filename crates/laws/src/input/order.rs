@@ -1,21 +1,23 @@
 use super::object::Value;
 use super::patch::instant;
+use super::stamp::{self, PEOPLE, from_text};
 use super::{BadInput, Fault, Place, without_byte_order_mark};
-use crate::state::{RECALLS, ascending};
+use crate::state::{RECALLS, Withdrawal, ascending};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{
-    Action, Characteristic, Disposition, Fields, Plan, Resolved, Step, Suspect, Taken, Voided, key_id, order_id,
+    Action, Characteristic, Disposition, Fields, Plan, Resolved, STAMP_FIELD, Step, Suspect, Taken, Voided, key_id,
+    order_id,
 };
-use twinlaw_history::{Domain, EntryId, KeyId, OrderId, PlanId};
+use twinlaw_history::{Domain, EntryId, Hash, KeyId, OrderId, PlanId};
 
 /// The encoded size of one plan.
 const MAX_PLAN_BYTES: usize = 8 << 20;
 
 const COMMON: &[&str] = &["kind", "part", "expect", "fields"];
 const KINDS: &[(&str, &[&str])] = &[
-    ("revise", &["revision", "characteristics", "demands"]),
+    ("revise", &["revision", "characteristics", "demands", "needs"]),
     ("hold", &["ref", "text"]),
     ("lift", &["hold"]),
     ("dispose", &["finding", "verdict", "text"]),
@@ -24,9 +26,11 @@ const KINDS: &[(&str, &[&str])] = &[
     ("install", &["assembly"]),
     ("remove", &["assembly"]),
     ("clear", &["suffix", "text"]),
-    ("recall", &["gauge", "since", "having", "text"]),
+    ("recall", &["gauge", "since", "having", "stamp", "text"]),
     ("end-recall", &["gauge", "having", "text"]),
     ("resolve", &["taken", "entries", "recall", "ended", "text"]),
+    ("stamp", &["stamp", "signature"]),
+    ("grant", &["credential"]),
 ];
 
 /// A well-formed order that is not yet judged.
@@ -169,7 +173,7 @@ impl Order {
                 let (revision, demands) = (name("revision")?, o.fields("demands")?);
                 let (id, plan) = o.required("characteristics", |lines| plan(lines, demands))?;
                 self.plans.entry(id).or_insert_with(|| Arc::new(plan));
-                Action::Revise { revision, plan: id }
+                Action::Revise { revision, plan: id, needs: o.optional("needs", stamp::needs)? }
             }
             "hold" => Action::Hold { reference: name("ref")?, text: text()? },
             "lift" => Action::Lift { hold: name("hold")? },
@@ -191,8 +195,18 @@ impl Order {
             "remove" => Action::Remove { assembly: name("assembly")? },
             "clear" => Action::Clear { suffix: o.required("suffix", |it| it.parsed("id", str::parse))?, text: text()? },
             "resolve" => Action::Resolve { what: resolved(value)?, text: text()? },
+            "stamp" => Action::Stamp(stamp::stamp(o)?),
+            "grant" => Action::Grant(o.required("credential", |it| it.parsed("credential", from_text))?),
+            "recall" if o.optional("stamp", Ok)?.is_some() => {
+                o.allow(&["stamp", "since", "text"], COMMON)?;
+                let Hash(key) = o.required("stamp", |it| it.parsed("key", str::parse))?;
+                let withdrawal = Withdrawal { key, since: o.optional("since", |it| it.parsed("time", instant))? };
+                Action::Recall { of: Suspect::Lot(withdrawal.lot()), since: None, text: text()? }
+            }
             "recall" => match (suspect(value)?, o.optional("since", |it| it.parsed("time", instant))?) {
-                (Suspect::Lot(_), Some(_)) => return Err("only a gauge's recall can have \"since\"".into()),
+                (Suspect::Lot(_), Some(_)) => {
+                    return Err("only the recall of a gauge or of a stamp can have \"since\"".into());
+                }
                 (of, since) => Action::Recall { of, since, text: text()? },
             },
             _ => Action::EndRecall { of: suspect(value)?, text: text()? },
@@ -204,6 +218,10 @@ impl Order {
                     Some(_) => return Err("a recall covers every part, so it takes no \"part\"".into()),
                 }
             }
+            Action::Grant(_) => match o.optional("part", Value::name)? {
+                None | Some(PEOPLE) => PEOPLE.to_owned(),
+                Some(_) => return Err("a grant is about a person, so it takes no \"part\"".into()),
+            },
             // The lane of recalls can have a stuck suffix, and whatever an earlier release let users write there.
             Action::Clear { .. } | Action::Lift { .. } | Action::Dispose { .. } | Action::Remove { .. } => {
                 name("part")?
@@ -229,6 +247,10 @@ fn suspect(step: &Value<'_>) -> Result<Suspect, Fault> {
     let o = step.object()?;
     match (o.optional("gauge", Value::name)?, o.optional("having", Value::sought_fields)?) {
         (Some(gauge), None) => Ok(Suspect::Gauge(gauge.to_owned())),
+        (None, Some(lot)) if lot.get(STAMP_FIELD).is_some() => Err(
+            "to withdraw a key's stamps, give it as \"stamp\". A withdrawal never ends: give the person a new badge"
+                .into(),
+        ),
         (None, Some(lot)) => Ok(Suspect::Lot(lot)),
         _ => Err(r#"a recall needs either "gauge", or "having" with fields such as {"heat": "H-9"}"#.into()),
     }

@@ -8,8 +8,8 @@ use base64::{Engine, engine::general_purpose::STANDARD_PAD_INDIFFERENT};
 use std::sync::Arc;
 use twinlaw_history::cbor::{Reader, Writer};
 use twinlaw_history::entry::limits::{MAX_DELTA, MAX_IDS, MAX_PHOTO_BYTES};
-use twinlaw_history::entry::{Attachment, Body, Correction, Entry, Flag, Measure, Patch, Tie, Time, Verdict};
-use twinlaw_history::{Domain, PhotoId};
+use twinlaw_history::entry::{Attachment, Body, Correction, Entry, Flag, Measure, Patch, Stamp, Tie, Time, Verdict};
+use twinlaw_history::{Domain, PLAIN_SCHEMA, PhotoId};
 
 const COMMON: &[&str] = &["kind", "part", "by", "at", "source", "fields"];
 const KINDS: &[(&str, &[&str])] = &[
@@ -23,6 +23,7 @@ const KINDS: &[(&str, &[&str])] = &[
     ("untag", &["tag"]),
     ("count", &["counter", "delta"]),
     ("correct", &["target", "text", "value", "verdict"]),
+    ("stamp", &["stamp", "signature"]),
 ];
 
 /// A well-formed patch that is not yet in a run.
@@ -54,6 +55,7 @@ pub struct Draft {
     pub loading: Option<crate::Loading>,
     is_further: bool,
     reads_state: bool,
+    is_a_stamp: bool,
 }
 
 /// Parses JSON Lines. A byte-order mark, Windows line ends and blank lines make no difference.
@@ -93,6 +95,7 @@ impl Draft {
             "tag" => Body::Tag { tag: o.required("tag", Value::name)? },
             "untag" => Body::Untag { tag: o.required("tag", Value::name)?, adds: Vec::new() },
             "count" => Body::Count { counter: o.required("counter", Value::name)?, delta: o.required("delta", delta)? },
+            "stamp" => Body::Stamp(super::stamp::stamp(o)?),
             _ => Body::Correct(Correction {
                 target: o.required("target", |value| value.parsed("id", str::parse))?,
                 text: o.required("text", Value::text)?,
@@ -111,6 +114,7 @@ impl Draft {
         };
         let (by, source) = (o.optional("by", Value::label)?, o.optional("source", Value::label)?);
         let reads_state = matches!(body, Body::Untag { .. } | Body::Correct(_));
+        let is_a_stamp = kind == "stamp";
         let is_further = matches!(body, Body::Measure(Measure { tie: Some(_), .. }));
         let mut encoded = Vec::with_capacity(64);
         Patch { at, by, source, fields: o.fields("fields")?.borrowed(), row_mark: 0, body }
@@ -133,12 +137,25 @@ impl Draft {
             loading: None,
             is_further,
             reads_state,
+            is_a_stamp,
         })
     }
 
     /// Whether the lane's earlier patches, those of the same request too, must be folded before [`Draft::patch`].
     pub fn reads_state(&self) -> bool {
         self.reads_state
+    }
+
+    pub fn stamp(&self) -> Option<Box<Stamp>> {
+        match self.is_a_stamp.then(|| self.decoded().body)? {
+            Body::Stamp(stamp) => Some(stamp),
+            _ => None,
+        }
+    }
+
+    /// The schema of the run that a tablet writes it in: the lowest that can state it, from the plain one on.
+    pub fn schema(&self) -> u64 {
+        if self.is_a_stamp { self.decoded().schema() } else { PLAIN_SCHEMA }
     }
 
     /// Whether checking or writing it looks at the lane's patches. If not, a state with only the orders will do.

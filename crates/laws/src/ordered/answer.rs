@@ -71,6 +71,14 @@ pub fn explain(reason: Reason) -> &'static str {
             "a value counts only by the date on which a release with laws 2 ended this recall of its gauge, and that plant's clock may \
                  have been slow: confirm or correct the time with `twinlaw resolve --recall ID`, or sync a tablet and measure again"
         }
+        Reason::MissingStamp => {
+            "the plan needs a stamp in each of these roles, and the part has none that is sound, in date and not withdrawn"
+        }
+        Reason::StaleStamp => "the part has changed since these stamps were given: sync, look again and stamp again",
+        Reason::SamePerson => "different roles need different people, and one person has stamped in several",
+        Reason::NothingToVerify => {
+            "rework-verified closes only a flag with no characteristic, after its rework or repair: measure any other finding again"
+        }
         Reason::NoSuchRecall => "this gauge or lot has no open recall",
         Reason::MismatchedField => {
             "a value states another operation, part number, revision or other field than the plan demands: measure it again"

@@ -9,7 +9,9 @@ use crate::{Laws, Order, Since, State};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Action, Entry, Named, Outcome, Receipt, Share, Step, Submission, Time, effect_id};
-use twinlaw_history::{Basis, EffectId, Header, Invalid, Nonce, PLAIN_SCHEMA, Run, RunBuilder, SealNumber, WriterId};
+use twinlaw_history::{
+    Basis, EffectId, FleetId, Header, Invalid, Nonce, PLAIN_SCHEMA, Run, RunBuilder, SealNumber, StampId, WriterId,
+};
 
 /// The history that an order is judged on. It must not change during one call of [`judge`].
 pub trait Lanes {
@@ -50,9 +52,10 @@ pub enum JudgeError<E> {
     Lanes(E),
 }
 
-/// What a receipt records of the plant.
+/// Where and when an order is judged. Its receipt records all but the fleet.
 #[derive(Debug, Clone, Copy)]
-pub struct Stamp<'a> {
+pub struct Sitting<'a> {
+    pub fleet: FleetId,
     pub at: Time,
     pub token: &'a str,
     pub root: Option<SealNumber>,
@@ -85,6 +88,11 @@ pub struct LaneWrite {
 }
 
 impl Judgement {
+    /// How many stamps its receipts list.
+    pub fn listed_stamps(&self) -> usize {
+        self.writes.iter().map(|write| write.receipt.stamps.len()).sum()
+    }
+
     /// Whether two judgements of one order have the same verdict, failing step and reason, or else resolved the same
     /// ids in the same lanes. Parents and blockers may differ.
     pub fn agrees_with(&self, other: &Judgement) -> bool {
@@ -148,18 +156,18 @@ impl LaneWrite {
 }
 
 /// Judges each step on what the earlier ones left, and stops at the first that fails. It changes no state.
-pub fn judge<L: Lanes>(order: &Order, stamp: &Stamp<'_>, lanes: &mut L) -> Result<Judgement, JudgeError<L::Error>> {
-    judge_by(Laws::NEWEST, order, stamp, lanes)
+pub fn judge<L: Lanes>(order: &Order, sitting: &Sitting<'_>, lanes: &mut L) -> Result<Judgement, JudgeError<L::Error>> {
+    judge_by(Laws::NEWEST, order, sitting, lanes)
 }
 
 /// [`judge`] by the laws that a plant's decrees allow, or by earlier ones for making test histories. Laws 1 know only the steps of schema 1.
 pub fn judge_by<L: Lanes>(
     laws: Laws,
     order: &Order,
-    stamp: &Stamp<'_>,
+    sitting: &Sitting<'_>,
     lanes: &mut L,
 ) -> Result<Judgement, JudgeError<L::Error>> {
-    let mut bench = Bench::new(lanes, laws);
+    let mut bench = Bench::new(lanes, laws, (sitting.fleet, sitting.at));
     let mut shares = BTreeMap::<String, LaneShare>::new();
     let (mut rejection, mut reads, mut repeated_bytes) = (None, 0, 0);
     let mut repeat = |bytes: usize| {
@@ -171,6 +179,7 @@ pub fn judge_by<L: Lanes>(
         // The lanes that the step writes to, each with its outcome there if it passed.
         let mut written: BTreeMap<_, _> =
             [part].into_iter().chain(step.action.assembly()).map(|lane| (lane.to_owned(), None)).collect();
+        let mut listed = Vec::new();
         if rejection.is_none() {
             match decide(&mut bench, &mut Objections::First, part, step)? {
                 Ok(passed) => {
@@ -179,6 +188,7 @@ pub fn judge_by<L: Lanes>(
                         written.insert(assembly, Some(outcome));
                     }
                     written.insert(part.to_owned(), Some(passed.outcome));
+                    listed = passed.stamps;
                 }
                 Err(blocked) => rejection = Some((part, blocked.at(index))),
             }
@@ -192,7 +202,8 @@ pub fn judge_by<L: Lanes>(
             let step = Step { part: (lane != part).then(|| part.to_owned()), ..step.clone() };
             let progress = &mut bench.open(&lane)?.0;
             if let Some(outcome) = outcome.clone().filter(|_| index as usize + 1 < order.steps().len()) {
-                progress.effects.push_back((index, effect_of(order, index, step.clone(), outcome, (stamp.at, laws))));
+                let effect = effect_of(order, index, step.clone(), outcome, (sitting.at, laws));
+                progress.effects.push_back((index, Effect { stamps: listed.clone(), ..effect }));
             }
             let share = shares.entry(lane.clone()).or_default();
             for name in read.iter().filter(|name| **name != lane) {
@@ -203,13 +214,15 @@ pub fn judge_by<L: Lanes>(
             share.indexes.push(index);
             share.steps.push(step);
             share.outcomes.extend(outcome);
+            // Only a move is written to several lanes, and a move lists none.
+            share.stamps.extend(listed.iter().map(|id| (index, *id)));
         }
     }
 
     let rejection_bytes = rejection
         .as_ref()
         .map_or(0, |(failed, rejection)| named_bytes(failed, &bench.open[*failed].1) + rejection.to_cbor().len());
-    repeat(shares.len() * (order.key().len() + order.by().len() + stamp.token.len() + rejection_bytes))?;
+    repeat(shares.len() * (order.key().len() + order.by().len() + sitting.token.len() + rejection_bytes))?;
 
     let touched: BTreeSet<_> = shares.keys().cloned().collect();
     let rests_on_laws_6 = bench.open.values().any(|(progress, _)| progress.state.has_a_load_of_two_zones());
@@ -234,13 +247,14 @@ pub fn judge_by<L: Lanes>(
                 share: (touched.len() > 1).then(|| Share { order: order.id(), indexes: share.indexes }),
             },
             receipt: Receipt {
-                at: stamp.at,
-                token: stamp.token.to_owned(),
-                root: stamp.root,
+                at: sitting.at,
+                token: sitting.token.to_owned(),
+                root: sitting.root,
                 outcomes: share.outcomes,
                 named: named.collect(),
                 rejection: rejection.as_ref().map(|(_, rejection)| rejection.clone()),
                 allow_stale: order.allow_stale(),
+                stamps: share.stamps,
             },
         }
     });
@@ -266,6 +280,7 @@ pub(super) fn effect_of(order: &Order, index: u32, step: Step, outcome: Outcome,
         is_of_a_revocation,
         is_owed: order.key().starts_with(crate::OWED_KEY),
         chains: Vec::new(),
+        stamps: Vec::new(),
     }
 }
 
@@ -278,12 +293,14 @@ struct LaneShare {
     indexes: Vec<u32>,
     steps: Vec<Step>,
     outcomes: Vec<Outcome>,
+    stamps: Vec<(u32, StampId)>,
     read: BTreeSet<String>,
 }
 
 pub(super) struct Bench<'a, L> {
     lanes: &'a mut L,
     laws: Laws,
+    setting: (FleetId, Time),
     /// With each lane's heads before the order.
     open: BTreeMap<String, (Progress, Basis)>,
     /// Of the step being judged.
@@ -293,8 +310,8 @@ pub(super) struct Bench<'a, L> {
 }
 
 impl<'a, L: Lanes> Bench<'a, L> {
-    pub fn new(lanes: &'a mut L, laws: Laws) -> Self {
-        Bench { lanes, laws, open: BTreeMap::new(), index: 0, read: BTreeSet::new() }
+    pub fn new(lanes: &'a mut L, laws: Laws, setting: (FleetId, Time)) -> Self {
+        Bench { lanes, laws, setting, open: BTreeMap::new(), index: 0, read: BTreeSet::new() }
     }
 
     pub fn open(&mut self, part: &str) -> Result<&mut (Progress, Basis), JudgeError<L::Error>> {
@@ -321,6 +338,10 @@ impl<L: Lanes> World for Bench<'_, L> {
     fn state(&mut self, part: &str, _: Need) -> Result<State, Self::Error> {
         self.read.insert(part.to_owned());
         self.peek(part)
+    }
+
+    fn setting(&self) -> (FleetId, Time) {
+        self.setting
     }
 
     fn changed_since(&mut self, part: &str, expect: &Basis) -> Result<Option<Basis>, Self::Error> {

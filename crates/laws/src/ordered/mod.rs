@@ -11,7 +11,7 @@ mod steps;
 mod turn;
 
 pub use answer::{Answer, explain};
-pub use judge::{JudgeError, Judgement, LaneWrite, Lanes, Stamp, judge, judge_by};
+pub use judge::{JudgeError, Judgement, LaneWrite, Lanes, Sitting, judge, judge_by};
 pub use rehearse::{Rehearsal, rehearse};
 pub use rejudge::{Archive, Check, Rejudge};
 pub use turn::{Turn, turn_of};

@@ -4,11 +4,12 @@ use super::judge::{Bench, READS_MAX, effect_of};
 use super::objections::Objections;
 use super::steps::{decide, moved_in};
 use super::{JudgeError, Lanes};
+use crate::state::Effect;
 use crate::{Laws, OWED_KEY, Order, Since, State};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use twinlaw_history::Basis;
 use twinlaw_history::entry::{Action, Rejection, Step, Time};
+use twinlaw_history::{Basis, FleetId};
 
 pub enum Rehearsal {
     /// With each lane that the order writes to, as it would leave it.
@@ -21,14 +22,16 @@ pub enum Rehearsal {
 pub fn rehearse<L: Lanes>(
     laws: Laws,
     order: &Order,
-    at: Time,
+    (fleet, at): (FleetId, Time),
     lanes: &mut L,
 ) -> Result<Rehearsal, JudgeError<L::Error>> {
-    let (mut bench, mut written, mut rejections, mut reads) = (Bench::new(lanes, laws), BTreeSet::new(), Vec::new(), 0);
+    let (mut bench, mut written, mut rejections, mut reads) =
+        (Bench::new(lanes, laws, (fleet, at)), BTreeSet::new(), Vec::new(), 0);
     for (index, (part, step)) in (0..).zip(order.steps()) {
         let mut objections = Objections::All(Vec::new());
         let decided = decide(&mut bench, &mut objections, part, step)?;
         let (mut failures, mut outcomes) = (objections.into_passed_over(), BTreeMap::new());
+        let mut listed = Vec::new();
         match decided {
             Ok(passed) if failures.is_empty() => {
                 for assembly in passed.assemblies {
@@ -36,6 +39,7 @@ pub fn rehearse<L: Lanes>(
                     outcomes.insert(assembly, outcome);
                 }
                 outcomes.insert(part.to_owned(), passed.outcome);
+                listed = passed.stamps;
             }
             decided => failures.extend(decided.err()),
         }
@@ -45,7 +49,8 @@ pub fn rehearse<L: Lanes>(
         }
         for (lane, outcome) in outcomes {
             let step = Step { part: (lane != part).then(|| part.to_owned()), ..step.clone() };
-            bench.open(&lane)?.0.effects.push_back((index, effect_of(order, index, step, outcome, (at, laws))));
+            let effect = Effect { stamps: listed.clone(), ..effect_of(order, index, step, outcome, (at, laws)) };
+            bench.open(&lane)?.0.effects.push_back((index, effect));
             written.insert(lane);
         }
         rejections.extend(failures.into_iter().map(|blocked| (part.to_owned(), blocked.at(index))));
@@ -80,7 +85,13 @@ impl State {
             return self;
         }
         let steps = owed.into_iter().map(|action| (part.to_owned(), Step::new(action))).collect();
-        match rehearse(self.laws(), &Order::new(OWED_KEY.into(), String::new(), steps, []), at, &mut Alone(self)) {
+        // No step that is owed needs a stamp, so any fleet will do.
+        match rehearse(
+            self.laws(),
+            &Order::new(OWED_KEY.into(), String::new(), steps, []),
+            (FleetId::default(), at),
+            &mut Alone(self),
+        ) {
             Ok(Rehearsal::Accepted(mut states)) => states.remove(part).expect("each step is about this part"),
             _ => unreachable!("a step that is owed passes"),
         }

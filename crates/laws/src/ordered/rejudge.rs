@@ -9,14 +9,16 @@ use crate::{Laws, MissingPlan, Since, State, since};
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use twinlaw_history::entry::{Plan, Receipt, Rejection, Submission};
-use twinlaw_history::{Basis, Lane, OrderId, PlanId, Run, WriterId};
+use twinlaw_history::entry::{Plan, Receipt, Rejection, Submission, Time};
+use twinlaw_history::{Basis, FleetId, Lane, OrderId, PlanId, Run, WriterId};
 
 /// A release may read 100,000 components. Past this size, the short ones are folded again for each release.
 const COMPONENT_BYTES_MAX: usize = 64 << 20;
 
 /// The history that receipts are checked against.
 pub trait Archive {
+    fn fleet(&self) -> FleetId;
+
     /// All that is held of a part's lane, with every run's ancestors. `None` if nothing is.
     fn lane(&self, part: &str) -> Option<Arc<Lane>>;
 
@@ -128,6 +130,11 @@ impl<'a, A: Archive> Retrial<'a, A> {
             (Ok(passed), Some(_)) if part != lane && !passed.assemblies.iter().any(|assembly| assembly == lane) => {
                 lie("does not concern this lane".into())
             }
+            (Ok(passed), Some(_)) if passed.stamps != self.receipt.stamps_of(index) => lie(format!(
+                "lists the stamps {:?}, and the law gives {:?}",
+                self.receipt.stamps_of(index),
+                passed.stamps
+            )),
             (Ok(passed), Some(stored)) => {
                 let outcome = if part == lane { passed.outcome } else { moved_in(&self.structure(lane)?, part) };
                 if outcome == *stored {
@@ -237,6 +244,10 @@ impl<A: Archive> World for Retrial<'_, A> {
             self.open.insert(key.clone(), progress);
         }
         Ok(self.open.get_mut(&key).expect("it was just loaded").before(part, self.index))
+    }
+
+    fn setting(&self) -> (FleetId, Time) {
+        (self.archive.fleet(), self.receipt.at)
     }
 
     fn changed_since(&mut self, part: &str, expect: &Basis) -> Result<Option<Basis>, Check> {

@@ -3,11 +3,14 @@
 use super::cycle::would_make_cycle;
 use super::objections::{Blocked, Objections};
 use crate::deep::walk;
-use crate::state::ascending;
+use crate::state::{Check, Occasion, Subject, ascending};
 use crate::{Laws, Order, State, Status};
+use std::collections::BTreeSet;
 use twinlaw_history::entry::limits::{MAX_IDS, MAX_NAME_BYTES};
-use twinlaw_history::entry::{Action, Blocker, Disposition, Outcome, Reason, Resolved, Step, Suspect, Voided};
-use twinlaw_history::{Basis, EffectId, EntryId};
+use twinlaw_history::entry::{
+    Action, Blocker, Disposition, Meaning, Outcome, Reason, Resolved, Step, Suspect, Time, Voided,
+};
+use twinlaw_history::{Basis, EffectId, EntryId, FleetId, StampId};
 
 /// How much of a lane a step looks at. A world may give more.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +27,9 @@ pub(super) trait World {
     type Error;
 
     fn state(&mut self, part: &str, need: Need) -> Result<State, Self::Error>;
+
+    /// The fleet, and the receipt's time.
+    fn setting(&self) -> (FleetId, Time);
 
     fn placement(&mut self, part: &str) -> Result<State, Self::Error> {
         self.state(part, Need::Placement)
@@ -42,6 +48,8 @@ pub(super) struct Passed {
     pub outcome: Outcome,
     /// The other lanes that it writes to, ascending.
     pub assemblies: Vec<String>,
+    /// Those that it lists, ascending.
+    pub stamps: Vec<StampId>,
 }
 
 fn entry(id: &EntryId) -> Blocker {
@@ -56,7 +64,7 @@ fn names<'a>(names: impl IntoIterator<Item = &'a str>) -> impl ExactSizeIterator
     ascending(names).map(|name| Blocker::Name(name.to_owned()))
 }
 
-/// The most that a step looks at, in any lane.
+/// The most that a step looks at, in any lane that has had no needs.
 fn need(step: &Step) -> Need {
     match step.action {
         Action::Dispose { .. }
@@ -67,10 +75,26 @@ fn need(step: &Step) -> Need {
     }
 }
 
+fn may_be_guarded(step: &Step) -> bool {
+    matches!(step.action, Action::Revise { .. } | Action::Lift { .. })
+}
+
 impl Order {
-    /// Whether judging it looks at any patch. If not, states that lack some give the same judgement.
+    /// Whether judging it looks at any patch, apart from those of [`Order::guarded_parts`]. If not, states that lack some give
+    /// the same judgement.
     pub fn reads_patches(&self) -> bool {
-        self.steps().any(|(_, step)| need(step) == Need::Everything)
+        let brings_needs = |step: &Step| matches!(step.action, Action::Revise { needs: Some(_), .. });
+        let mut parts_with_needs = BTreeSet::new();
+        self.steps().any(|(part, step)| {
+            let follows_needs = may_be_guarded(step) && parts_with_needs.contains(part);
+            parts_with_needs.extend(brings_needs(step).then_some(part));
+            follows_needs || need(step) == Need::Everything
+        })
+    }
+
+    /// The parts whose patches it also looks at if they [have had needs](State::has_had_needs).
+    pub fn guarded_parts(&self) -> impl Iterator<Item = &str> {
+        self.steps().filter(|(_, step)| may_be_guarded(step)).map(|(part, _)| part)
     }
 }
 
@@ -80,7 +104,10 @@ pub(super) fn decide<W: World>(
     part: &str,
     step: &Step,
 ) -> Result<Result<Passed, Blocked>, W::Error> {
-    let state = world.state(part, need(step))?;
+    let mut state = world.state(part, need(step))?;
+    if may_be_guarded(step) && state.has_had_needs() {
+        state = world.state(part, Need::Everything)?;
+    }
     if let Some(expect) = &step.expect
         && let Some(heads) = world.changed_since(part, expect)?
     {
@@ -99,14 +126,47 @@ pub(super) fn decide<W: World>(
         Action::Lift { hold } => lift(o, &state, hold),
         Action::Dispose { finding, verdict, .. } => dispose(o, &state.sifted(), finding, *verdict),
         Action::Void { what, .. } => void(o, &state, what),
-        Action::Release { .. } => release(world, o, part, &state)?,
+        Action::Release { .. } => return release(world, o, part, &state),
         Action::Install { assembly } => return install(world, o, part, &state, assembly),
         Action::Remove { assembly } => return remove(world, o, part, &state, assembly),
         Action::Piece { .. } | Action::Clear { .. } | Action::Recall { .. } => Ok(Outcome::Noted),
+        Action::Stamp(_) | Action::Grant(_) => Ok(Outcome::Noted),
         Action::EndRecall { of, .. } => end_recall(o, &state, of),
         Action::Resolve { what, .. } => resolve(o, &state, what),
     };
-    Ok(outcome.map(|outcome| Passed { outcome, assemblies: Vec::new() }))
+    Ok(outcome.and_then(|outcome| {
+        let checks = match (&step.action, &outcome) {
+            (Action::Revise { revision, plan, needs }, _) => state.checks_of_a_revise(|| Meaning::Revise {
+                revision: revision.clone(),
+                plan: *plan,
+                needs: needs.clone(),
+            }),
+            (Action::Dispose { verdict, .. }, Outcome::Disposed { finding, .. }) => {
+                state.checks_of_a_dispose(*finding, *verdict)
+            }
+            (_, Outcome::Lifted { hold }) if state.is_guarded_hold(hold) => state.checks_of_a_lift(),
+            _ => Vec::new(),
+        };
+        Ok(Passed { stamps: stamps_for(world, o, (part, &state), &checks)?, outcome, assemblies: Vec::new() })
+    }))
+}
+
+/// The stamps that meet a step's checks.
+fn stamps_for(
+    world: &impl World,
+    o: &mut Objections,
+    (part, state): (&str, &State),
+    checks: &[Check<'_>],
+) -> Result<Vec<StampId>, Blocked> {
+    if checks.is_empty() {
+        return Ok(Vec::new());
+    }
+    let (fleet, at) = world.setting();
+    let checked = state.run_checks(checks, Occasion { fleet, part, at });
+    for (reason, labels) in checked.objections {
+        o.unless_any(reason, labels.into_iter().map(Blocker::Name))?;
+    }
+    Ok(Vec::from_iter(checked.listed))
 }
 
 /// The outcome of a move of `component` in the lane of an assembly that gains or loses it.
@@ -146,11 +206,23 @@ fn dispose(o: &mut Objections, state: &State, typed: &str, verdict: Disposition)
     if decisions.scrapped.contains(&finding) {
         return Err(o.blocked(Reason::Scrapped, [entry(&finding)].into_iter()));
     }
+    if verdict == Disposition::ReworkVerified && !awaits_verifying(state, &finding) {
+        return Err(o.blocked(Reason::NothingToVerify, [entry(&finding)].into_iter()));
+    }
     Ok(Outcome::Disposed {
         finding,
         replaces: decisions.dispositions.get(&finding).map(|register| register.standing_ids()).unwrap_or_default(),
         ends: if verdict.is_rework() { decisions.standing_releases(false) } else { Vec::new() },
     })
+}
+
+/// Whether a finding was reworked, and no measurement can answer that.
+fn awaits_verifying(state: &State, finding: &EntryId) -> bool {
+    let subject = state.evidence.subject(finding).filter(|subject| matches!(subject, Subject::Flag(_)));
+    let is_reworked = |verdict: &Disposition| verdict.is_rework() || *verdict == Disposition::ReworkVerified;
+    let standing = state.decisions.dispositions.get(finding);
+    subject.is_some_and(|flag| state.evidence.characteristic_of(flag).is_none())
+        && standing.is_some_and(|register| register.groups().flatten().all(|(_, verdict)| is_reworked(verdict)))
 }
 
 fn void(o: &mut Objections, state: &State, what: &Voided) -> Result<Outcome, Blocked> {
@@ -196,10 +268,12 @@ fn release<W: World>(
     o: &mut Objections,
     part: &str,
     state: &State,
-) -> Result<Result<Outcome, Blocked>, W::Error> {
-    if let Err(blocked) = fit_for_release(o, &state.sifted()) {
-        return Ok(Err(blocked));
-    }
+) -> Result<Result<Passed, Blocked>, W::Error> {
+    let fit = fit_for_release(o, &state.sifted());
+    let stamps = match fit.and_then(|()| stamps_for(world, o, (part, state), &state.checks_of_a_release())) {
+        Ok(stamps) => stamps,
+        Err(blocked) => return Ok(Err(blocked)),
+    };
     let mut doubted_recalls = state.doubted_recalls_relied_on();
     let components = walk(state.components().map(str::to_owned), |component| {
         let state = world.state(component, Need::Everything)?;
@@ -211,12 +285,13 @@ fn release<W: World>(
     let decisions = &state.decisions;
     let released = o.unless_any(Reason::ComponentNotReleased, names(unreleased));
     let undoubted = o.unless_any(Reason::RecallInDoubt, ascending(doubted_recalls.iter().map(effect)));
-    Ok(released.and(undoubted).map(|()| Outcome::Released {
+    let outcome = released.and(undoubted).map(|()| Outcome::Released {
         replaces: decisions.releases.standing_ids(),
         revisions: decisions.revisions.standing_ids(),
         covers: decisions.uncovered.iter().take(MAX_IDS).copied().collect(),
         changes: decisions.changes.size() as u32,
-    }))
+    });
+    Ok(outcome.map(|outcome| Passed { outcome, assemblies: Vec::new(), stamps }))
 }
 
 /// All that a release needs of the part's own lane.
@@ -285,5 +360,6 @@ fn moved(replaced: Vec<(EffectId, &Option<String>)>, assembly: &str) -> Passed {
     Passed {
         outcome: Outcome::Moved { replaces: ascending(replaced.iter().map(|(id, _)| *id)).collect(), ends: Vec::new() },
         assemblies: ascending(assemblies).map(str::to_owned).collect(),
+        stamps: Vec::new(),
     }
 }

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use twinlaw_history::entry::{self, Decimal, Disposition, FieldsRef, Reason, Time, Verdict};
-use twinlaw_history::{Basis, EffectId, EntryId, Hash, Height, OrderId, PhotoId, PlanId, WriterId};
+use twinlaw_history::{Basis, EffectId, EntryId, Hash, Height, OrderId, PhotoId, PlanId, StampId, WriterId};
 
 /// About what a line of a plan or a measurement takes.
 const ITEM_BYTES: usize = 256;
@@ -176,7 +176,7 @@ from! {
     &'a String => |text| Json::Text(text.into());
     String => |text| Json::Text(text.into());
     Decimal => |decimal| Json::Decimal(decimal);
-    EntryId, EffectId, OrderId, PlanId, PhotoId, WriterId, Hash => |id| Json::Id(EntryId(id.0));
+    EntryId, EffectId, OrderId, PlanId, PhotoId, StampId, WriterId, Hash => |id| Json::Id(EntryId(id.0));
     &'a Vec<EffectId>, &'a Vec<EntryId> => |ids| list(ids.iter().copied());
     Verdict, Disposition, Reason => |word| word.name().into();
     &Basis => |basis| basis.to_string().into();

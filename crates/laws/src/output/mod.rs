@@ -5,6 +5,7 @@ mod grounds;
 mod json;
 mod parsed;
 mod reading;
+mod stamps;
 mod trail;
 mod values;
 

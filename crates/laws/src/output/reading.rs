@@ -1,5 +1,5 @@
-use super::grounds;
 use super::json::{Fields, Json, by_utf16, fields, list, sparse, write_object, written};
+use super::{grounds, stamps};
 use crate::state::{Evidence, Subject, ascending};
 use crate::{Laws, State};
 use std::collections::BTreeSet;
@@ -13,7 +13,9 @@ pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
     let revisions = decisions.revisions.standing().into_iter().map(|(id, revision)| {
         let lines = revision.plan.characteristics().iter().collect();
         let characteristics = written(*b"[]", lines, |line, out| write_line(state.laws(), line, out));
-        let shown = fields! { "id": id, "revision": &revision.name, "plan": revision.plan_id, "characteristics": characteristics };
+        let mut shown = fields! { "id": id, "revision": &revision.name, "plan": revision.plan_id, "characteristics": characteristics };
+        let needs = decisions.stamping.needs_of(&id).filter(|_| state.laws() >= Laws::Six);
+        shown.extend(needs.map(|needs| ("needs", stamps::needs(needs))));
         with_fields(with_laws_4(state, shown, || fields! { "demands": revision.plan.demands() }), id)
     });
     let releases = decisions.releases.standing().into_iter().map(|(id, release)| {
@@ -63,6 +65,7 @@ pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
         let scrapped = decisions.scrapped.iter().filter_map(|finding| state.evidence.subject(finding));
         [fields! { "scrapped_findings": findings(state, scrapped) }, grounds::of_the_part(state)].concat()
     }));
+    reading.extend((state.laws() >= Laws::Six).then(|| stamps::listed(state)).flatten().map(|all| ("stamps", all)));
     let mut out = Vec::with_capacity(4096);
     Json::Object(with_laws_4(state, reading, || grounds::of_fields(state))).write(&mut out);
     out

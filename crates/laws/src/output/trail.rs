@@ -1,4 +1,5 @@
 use super::json::{Fields, Json, fields, list, sparse, write_object};
+use super::stamps;
 use crate::Laws;
 use crate::state::order_of;
 use std::cmp::Reverse;
@@ -142,6 +143,7 @@ impl<'a> Place<'a> {
             "seen": self.seen,
             "severity": of!(Body::Flag(f) => f.severity),
             "source": patch.source,
+            "stamp": of!(Body::Stamp(stamp) => stamps::stamp(stamp)),
             "tag": of!(Body::Tag { tag } | Body::Untag { tag, .. } => *tag),
             "target": of!(Body::Correct(c) => c.target),
             "text": of!(Body::Flag(f) => f.text, Body::Note { text, .. } => *text, Body::Correct(c) => c.text),
@@ -174,7 +176,11 @@ fn submission_fields<'a>(lane: &'a str, submission: &'a Submission) -> Fields<'a
 
 fn step_fields(step: &Step) -> Fields<'_> {
     match &step.action {
-        Action::Revise { revision, plan } => fields! { "plan": *plan, "revision": revision },
+        Action::Revise { revision, plan, needs } => {
+            fields! { "needs": needs.as_deref().map(stamps::needs), "plan": *plan, "revision": revision }
+        }
+        Action::Stamp(stamp) => fields! { "stamp": stamps::stamp(stamp) },
+        Action::Grant(credential) => fields! { "warrants": stamps::warrants(credential) },
         Action::Hold { reference, text } => fields! { "ref": reference, "text": text },
         Action::Lift { hold } => fields! { "hold": hold },
         Action::Dispose { finding, verdict, text } => {
@@ -216,6 +222,7 @@ fn receipt_fields<'a>(run: &Run, submission: &Submission, receipt: &'a Receipt) 
         .named
         .iter()
         .map(|named| fields! { "basis": &named.basis, "part": &named.part, "written": named.written });
+    let listed = receipt.stamps.iter().map(|(step, id)| fields! { "stamp": *id, "step": *step });
     let mut line = fields! {
         "allow_stale": receipt.allow_stale.then_some(true),
         "at": receipt.at,
@@ -226,6 +233,7 @@ fn receipt_fields<'a>(run: &Run, submission: &Submission, receipt: &'a Receipt) 
         "order": submission.order_id(run.part()),
         "outcomes": list(receipt.outcomes.iter().map(outcome)),
         "root": receipt.root.map(|number| number.0),
+        "stamps": (!receipt.stamps.is_empty()).then(|| list(listed)),
         "token": &receipt.token,
     };
     line.extend(match &receipt.rejection {

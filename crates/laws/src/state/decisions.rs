@@ -9,6 +9,7 @@ use super::marks::held_more;
 use super::notices::Notices;
 use super::recalls::{HeldLots, RECALLS, Recalls};
 use super::register::{Merge, Register, differ, unite};
+use super::stamps::Stamping;
 use super::struck::Strikes;
 use super::voids::GaugeVoids;
 use super::{Key, Map, Set, SortedMap, SortedSet, adjust};
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use twinlaw_history::entry::{
     Action, Disposition, Fields, Outcome, Plan, RecallEnd, Resolved, Step, Suspect, Time, Voided, firm_gauge,
 };
-use twinlaw_history::{EffectId, EntryId, PlanId};
+use twinlaw_history::{EffectId, EntryId, PlanId, StampId};
 
 /// One step that passed, as one lane holds it.
 #[derive(Debug, Clone)]
@@ -40,6 +41,8 @@ pub(crate) struct Effect {
     pub is_of_a_revocation: bool,
     /// A plant wrote it because the lane was owed it.
     pub is_owed: bool,
+    /// Those that its receipt lists for it.
+    pub stamps: Vec<StampId>,
 }
 
 /// The keys of the orders that plants write about a revoked writer's entries start with this and a slash.
@@ -185,6 +188,7 @@ pub(crate) struct Decisions {
 
     pub notices: Notices,
     pub recalls: Recalls,
+    pub stamping: Stamping,
 }
 
 impl Decisions {
@@ -196,8 +200,9 @@ impl Decisions {
             self.fields.insert(id, fields.clone());
         }
         self.strikes.apply(effect);
+        self.stamping.apply(effect);
         match (&effect.step.action, &effect.outcome) {
-            (Action::Revise { revision, plan: plan_id }, Outcome::Revised { replaces, ends }) => {
+            (Action::Revise { revision, plan: plan_id, .. }, Outcome::Revised { replaces, ends }) => {
                 let plan = effect.plan.clone().expect("a revise comes with its plan");
                 self.revisions.insert(
                     id,
@@ -273,6 +278,7 @@ impl Decisions {
             (Action::Resolve { what: Resolved::End { recall, .. }, .. }, Outcome::EndResolved { ended, round, .. }) => {
                 self.recalls.end(*recall, RecallEnd::resolved(*ended, *round));
             }
+            (Action::Stamp(_) | Action::Grant(_), _) => {}
             (action, Outcome::Noted) => self.notices.apply(action),
             (Action::Release { certificate }, Outcome::Released { replaces, revisions, covers, changes }) => {
                 let release =

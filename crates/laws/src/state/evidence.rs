@@ -21,7 +21,7 @@ use hashbrown::HashTable;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
-use twinlaw_history::entry::{Body, Correction, Decimal, FieldsRef, Flag, Measure, Patch, Time, Verdict};
+use twinlaw_history::entry::{Body, Correction, Decimal, FieldsRef, Flag, Measure, Patch, Stamp, Time, Verdict};
 use twinlaw_history::{EffectId, EntryId, Height, Position};
 
 pub(crate) type IndexMap<K, V> = indexmap::IndexMap<K, V, FixedState>;
@@ -157,6 +157,10 @@ pub(crate) struct Evidence {
     pub fixes: IndexMap<EntryId, Fix>,
     /// By target, whether or not the target is here.
     pub amendments: IndexMap<EntryId, Amendment>,
+    /// Each correction that is no fix, with its target.
+    pub withdrawals: Vec<(EntryId, EntryId)>,
+    /// Each with its patch's id.
+    pub stamps: Vec<(EntryId, Stamp)>,
     pub flags: IndexMap<EntryId, Flagged>,
     pub flags_by_reference: IndexMap<Box<str>, BTreeSet<EntryId>>,
 
@@ -237,6 +241,11 @@ impl Evidence {
             Body::Flag(flag) => Saved::Subject(self.flag(position, patch, flag, fields, origin)),
             Body::Correct(correction) => Saved::Subject(self.correct(position, patch.at, correction, fields, origin)?),
             Body::Note { .. } => return None,
+            Body::Stamp(stamp) => {
+                self.other_bytes += 512;
+                self.stamps.push((position.id, (**stamp).clone()));
+                return None;
+            }
             Body::Tag { tag } => {
                 if let Some(nonce) = origin.placed.moved_from {
                     self.tags.note_moved(position.id, &(origin.life.0, nonce), origin.placed.first_height(position));
@@ -383,6 +392,7 @@ impl Evidence {
         let amendment = self.amendments.entry(target).or_default();
         if correction.is_withdrawal() {
             amendment.withdrawn = true;
+            self.withdrawals.push((position.id, target));
             return None;
         }
         let fix = Fix {

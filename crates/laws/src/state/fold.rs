@@ -72,7 +72,8 @@ pub(crate) fn effects_of(
     let effect = |place| {
         let (index, step, outcome) = (submission.index(place), &submission.steps[place], &receipt.outcomes[place]);
         let name = (&*submission.key, effect_id(&order, index));
-        Ok((index, effect(lane, name, step.clone(), outcome.clone(), (receipt.at, laws), plans)?))
+        let effect = effect(lane, name, step.clone(), outcome.clone(), (receipt.at, laws), plans)?;
+        Ok((index, Effect { stamps: receipt.stamps_of(index), ..effect }))
     };
     places.map(effect).collect()
 }
@@ -101,6 +102,7 @@ fn effect(
         is_of_a_revocation: is_of_a_revocation(key),
         is_owed: key.starts_with(super::OWED_KEY),
         chains: Vec::new(),
+        stamps: Vec::new(),
     })
 }
 
@@ -136,12 +138,15 @@ impl State {
             self.fold_run(&RunHead::of(run), patches_of(run, range));
             return Ok(());
         }
-        if let Some((mut submission, receipt)) = order_of(run)
+        if let Some((mut submission, mut receipt)) = order_of(run)
             && range.contains(&1)
             && receipt.rejection.is_none()
         {
             let (lane, order, seen) = (run.part(), submission.order_id(run.part()), &run.header().seen);
-            let steps = std::mem::take(&mut submission.steps).into_iter().zip(receipt.outcomes).enumerate();
+            let steps = std::mem::take(&mut submission.steps)
+                .into_iter()
+                .zip(std::mem::take(&mut receipt.outcomes))
+                .enumerate();
             let effects = steps.map(|(place, (step, outcome))| {
                 effect(
                     lane,
@@ -154,6 +159,7 @@ impl State {
                 .map(|effect| Effect {
                     is_blind: seen.contains(&super::BLIND),
                     chains: super::marks::chain_marks(seen),
+                    stamps: receipt.stamps_of(submission.index(place)),
                     ..effect
                 })
             });

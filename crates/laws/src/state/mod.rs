@@ -33,6 +33,7 @@ mod samples;
 mod shipped;
 mod sieve;
 mod sight;
+mod stamps;
 mod stand_ins;
 mod statements;
 mod status;
@@ -66,6 +67,8 @@ pub use recalls::{RECALLS, Recall, end_mark};
 pub(crate) use recalls::{Span, covers};
 pub use rezoned::LocalName;
 pub(crate) use sight::{SEEN_MAX, SHORT_LIST_MAX};
+pub(crate) use stamps::Check;
+pub use stamps::{CLOCK_TOLERANCE_MS, NeedState, Occasion, ShownNeed, ShownStamp, UNSTAMPED_HOLD, Withdrawal};
 pub use stand_ins::{STAND_IN, VALUE_STAND_IN};
 pub use status::Status;
 pub use struck::{LoadOption, Loading, OWED_KEY, REPLACED, RowTime, STRUCK_HOLD};
@@ -83,7 +86,7 @@ use rezoned::LocalNames;
 use sieve::{Derived, Sifted};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::entry::Fields;
+use twinlaw_history::entry::{Fields, STAMP_FIELD};
 
 /// What a set of one lane's entries amounts to.
 ///
@@ -185,9 +188,12 @@ impl State {
         texts
     }
 
-    /// Whether it has each of these in some spelling, among [`State::fields`] or on the lines of its plans.
+    /// Whether it has each of these in some spelling, among [`State::fields`] or on the lines of its plans. A stamp gives it [`STAMP_FIELD`].
     pub fn has_fields(&self, sought: &Fields) -> bool {
-        sought.iter().all(|field| self.sifted().sought_field_sets().any(|set| set.borrowed().states(field)))
+        sought.iter().all(|field @ (name, text)| {
+            self.sifted().sought_field_sets().any(|set| set.borrowed().states(field))
+                || (name == STAMP_FIELD && self.has_stamp_by(text))
+        })
     }
 
     /// Whether it was ever measured with this gauge, in any spelling.

@@ -252,6 +252,8 @@ impl State {
         }
         if self.has_recalled_lots() && part != RECALLS {
             owed.extend(self.lots_that_reach(lane, fields).into_iter().map(|recall| (part, recall.step())));
+            // Only a plant's store can show that no plant had a patch, so that is left to `voids_of_early_values`.
+            owed.extend(self.holds_for_withdrawals(lane, |_, _| true).into_iter().map(|hold| (part, hold)));
         }
         owed
     }
@@ -303,7 +305,7 @@ impl Recall<'_> {
     }
 
     /// What carries it into a lane.
-    fn step(&self) -> Action {
+    pub(super) fn step(&self) -> Action {
         let (recall, end, text) = (self.id, self.end, self.text.to_owned());
         match self.of {
             Suspect::Gauge(gauge) => {

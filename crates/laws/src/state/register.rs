@@ -85,6 +85,11 @@ impl<V: Merge> Register<V> {
         self.effects.get(effect).map(|node| &node.value)
     }
 
+    /// Every effect, standing or not.
+    pub fn all(&self) -> impl Iterator<Item = (EffectId, &V)> {
+        self.effects.iter().map(|(id, node)| (*id, &node.value))
+    }
+
     /// Of every effect, standing or not.
     pub fn values(&self) -> impl Iterator<Item = &V> {
         self.effects.keys().map(|id| &self.effects[id].value)

@@ -1,16 +1,19 @@
 use crate::{
-    Answer, Archive, Draft, Heard, Lanes, Laws, Order, RECALLS, Since, Stamp, State, Status, judge_by, mark_as_keyed,
+    Answer, Archive, Draft, Heard, Lanes, Laws, Order, RECALLS, Since, Sitting, State, Status, judge_by, mark_as_keyed,
     mark_as_loaded, meet_recalls, parse_patches, reading, seen_for, since,
 };
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use twinlaw_history::entry::{Entry, Plan, Time};
-use twinlaw_history::{Basis, EntryId, Header, Lane, Nonce, PhotoId, PlanId, Run, RunBuilder, WriterId, limits};
+use twinlaw_history::{
+    Basis, EntryId, FleetId, Header, Lane, Nonce, PhotoId, PlanId, Run, RunBuilder, WriterId, limits,
+};
 
 /// A plant or a tablet with no seals, disk or network. A clone is a backup of it.
 #[derive(Debug, Clone, Default)]
 pub struct Site {
+    pub fleet: FleetId,
     pub writer: WriterId,
     pub nonce: Nonce,
     /// How many backups lie between it and its writer's first folder.
@@ -95,7 +98,7 @@ impl Site {
             (drafts, rest) =
                 rest.split_at(1 + rest[1..].iter().take(limits::RUN_ENTRIES - 1).take_while(goes_on).count());
             let mut run = RunBuilder::in_schema(
-                laws.schema_of_patches(),
+                drafts.iter().find(|it| it.stamp().is_some()).map_or(laws.schema_of_patches(), Draft::schema),
                 self.writer,
                 &Header { seen, nonce: key.unwrap_or(self.nonce), ..self.header(part) },
             );
@@ -113,8 +116,8 @@ impl Site {
 
     /// [`Site::order`], for an order that need not have come as JSON.
     pub fn decide(&mut self, order: &Order) -> Answer {
-        let stamp = Stamp { at: self.now(), token: "test", root: None };
-        let judgement = judge_by(self.laws, order, &stamp, &mut &*self).expect("any expected basis is held");
+        let sitting = Sitting { fleet: self.fleet, at: self.now(), token: "test", root: None };
+        let judgement = judge_by(self.laws, order, &sitting, &mut &*self).expect("any expected basis is held");
         self.plans.extend(order.plans().map(|(id, plan)| (*id, plan.clone())));
         for mut write in judgement.writes {
             write.is_blind = self.is_blind;
@@ -157,7 +160,7 @@ impl Site {
         Header { part: part.to_owned(), nonce: self.nonce, parents: self.heads(part), seen: Vec::new() }
     }
 
-    fn now(&self) -> Time {
+    pub fn now(&self) -> Time {
         Time::saturating_from_unix_ms(1_800_000_000_000 + self.ahead_ms + self.log.len() as i64 * 250)
     }
 }
@@ -175,6 +178,10 @@ impl Lanes for &Site {
 }
 
 impl Archive for Site {
+    fn fleet(&self) -> FleetId {
+        self.fleet
+    }
+
     fn lane(&self, part: &str) -> Option<Arc<Lane>> {
         self.lanes.get(part).map(|(lane, _)| lane.clone())
     }

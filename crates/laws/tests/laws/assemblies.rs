@@ -163,6 +163,10 @@ fn an_order_over_many_parts_costs_each_lane_its_own_share() {
 struct Counting<'a>(&'a Site, Cell<usize>);
 
 impl Archive for Counting<'_> {
+    fn fleet(&self) -> twinlaw_history::FleetId {
+        self.0.fleet
+    }
+
     fn lane(&self, part: &str) -> Option<Arc<Lane>> {
         self.0.lane(part)
     }

@@ -19,6 +19,7 @@ mod releases;
 mod results;
 mod rows;
 mod sight;
+mod stamps;
 
 use serde_json::{Value, json};
 use twinlaw_history::entry::Reason;

@@ -1,9 +1,10 @@
 //! Atomic orders, retries and `expect`.
 
 use crate::*;
-use twinlaw_laws::{JudgeError, Order, Stamp, judge};
+use twinlaw_laws::{JudgeError, Order, Sitting, judge};
 
-const STAMP: fn() -> Stamp<'static> = || Stamp { at: Default::default(), token: "test", root: None };
+const SITTING: fn() -> Sitting<'static> =
+    || Sitting { fleet: Default::default(), at: Default::default(), token: "test", root: None };
 
 #[test]
 fn a_rejected_order_is_written_in_every_lane_and_has_no_effect() {
@@ -104,7 +105,7 @@ fn expect_sees_through_joins_and_rejections_but_not_effects() {
     let note = tablet.patch(json!({"kind": "note", "text": "dropped it"}));
     let ahead =
         Order::parse(order_json("k", [with(hold("H"), "expect", tablet.heads(P).to_string())]).as_bytes()).unwrap();
-    assert_eq!(judge(&ahead, &STAMP(), &mut &site), Err(JudgeError::BasisNotHeld { part: P.into() }));
+    assert_eq!(judge(&ahead, &SITTING(), &mut &site), Err(JudgeError::BasisNotHeld { part: P.into() }));
     site.learn(&tablet);
     assert!(site.reject(expecting, Reason::Changed).contains(&note.to_string()));
 }
@@ -117,7 +118,7 @@ fn judgements_agree_unless_the_verdict_or_a_resolved_id_differs() {
     let agrees = |more: &dyn Fn(&mut Site)| {
         let mut everything = settled.clone();
         more(&mut everything);
-        let on = |site: &Site| judge(&order, &STAMP(), &mut { site }).unwrap();
+        let on = |site: &Site| judge(&order, &SITTING(), &mut { site }).unwrap();
         on(&settled).agrees_with(&on(&everything))
     };
     assert!(agrees(&|site| _ = site.patch(measure("1.6"))));
@@ -164,7 +165,7 @@ fn an_order_whose_rejection_would_be_too_large_in_all_its_lanes_gets_no_receipt(
     let judged = |holds| {
         let steps =
             [release()].into_iter().chain((0..holds).map(|serial| with(hold("H"), "part", format!("S{serial}"))));
-        judge(&Order::parse(order_json(&long('k'), steps).as_bytes()).unwrap(), &STAMP(), &mut &site)
+        judge(&Order::parse(order_json(&long('k'), steps).as_bytes()).unwrap(), &SITTING(), &mut &site)
             .map(|it| it.writes.len())
     };
     assert_eq!(judged(1_000), Ok(1_001));

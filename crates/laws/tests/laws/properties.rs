@@ -11,7 +11,7 @@ use twinlaw_history::entry::{Action, Body, Disposition, Entry, Law, Outcome, Rec
 use twinlaw_history::{Basis, EffectId, Header, Lane, OrderId, Position, Run, RunBuilder};
 use twinlaw_laws::testing::{History, doubting};
 use twinlaw_laws::{
-    Archive, Lack, Lanes, Laws, Order, Past, Since, Stamp, State, ToDo, judge_by, reading, replay, replay_at, since,
+    Archive, Lack, Lanes, Laws, Order, Past, Since, Sitting, State, ToDo, judge_by, reading, replay, replay_at, since,
     trail,
 };
 
@@ -195,8 +195,8 @@ fn verdict(order: &Order, state: State) -> Receipt {
             unreachable!("no step expects a basis")
         }
     }
-    let stamp = Stamp { at: Default::default(), token: "test", root: None };
-    judge_by(state.laws(), order, &stamp, &mut Only(state)).unwrap().writes.remove(0).receipt
+    let sitting = Sitting { fleet: Default::default(), at: Default::default(), token: "test", root: None };
+    judge_by(state.laws(), order, &sitting, &mut Only(state)).unwrap().writes.remove(0).receipt
 }
 
 #[test]
@@ -291,6 +291,8 @@ fn the_kernel_agrees_with_the_model() {
     reasons.extend(rich.filter_map(|run| Answer::of(&run)?.reason()).find(|it| *it == Reason::MismatchedField));
     // The model knows of no doubts. The next test has those, and the Python verifier is their second reading.
     reasons.extend([Reason::NothingInDoubt, Reason::RecallInDoubt]);
+    // Nor does it know of stamps, which have seeded histories of their own among the audit's exports.
+    reasons.extend([Reason::MissingStamp, Reason::StaleStamp, Reason::SamePerson, Reason::NothingToVerify]);
     assert_eq!((statuses.len(), reasons.len(), contests.len()), (Status::ALL.len(), Reason::ALL.len(), 5));
 }
 

@@ -97,6 +97,10 @@ fn any_change_to_what_a_receipt_decided_is_false() {
 fn a_receipt_that_rests_on_a_lane_not_held_is_unchecked() {
     struct Without<'a>(&'a Site);
     impl Archive for Without<'_> {
+        fn fleet(&self) -> twinlaw_history::FleetId {
+            self.0.fleet
+        }
+
         fn lane(&self, part: &str) -> Option<Arc<Lane>> {
             self.0.lane(part).filter(|_| part != P)
         }

@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Body, Entry, Time};
 use twinlaw_history::{Basis, Domain, EffectId, EntryId, Header, KeyId, Nonce, Position, limits};
-use twinlaw_laws::{Concern, Draft, Heard, RECALLS, State, Verdict, meet_recalls, place_in_call, seen_for};
+use twinlaw_laws::{
+    Concern, Draft, Heard, Occasion, RECALLS, State, Verdict, check_sound, meet_recalls, place_in_call, seen_for,
+};
 use twinlaw_replica::read::extended;
 use twinlaw_replica::{Code, Error, Result};
 use twinlaw_store::Snapshot;
@@ -243,10 +245,12 @@ impl<'a> Stage<'a> {
         let (life, marks) =
             ((self.replica.identity.id(), nonce), Vec::from_iter(marks.iter().copied().chain(round.mark())));
         for (place, (index, draft)) in drafts.iter().enumerate() {
+            self.check_stamp(draft, now)?;
             warnings.push(draft.check(desk.state())?);
             let open = lane.open.as_ref().filter(|open| open.stored_last == desk.stored_last);
             let goes_on = |open: &OpenRun| {
                 open.nonce == nonce
+                    && open.schema == draft.schema()
                     && marks.iter().all(|mark| open.seen.binary_search(mark).is_ok())
                     && draft.is_next(&open.seen, open.count())
                     && draft.fits(desk.state(), &open.seen)
@@ -260,7 +264,11 @@ impl<'a> Stage<'a> {
                 seen.extend(&marks);
                 seen.sort_unstable();
                 seen.dedup();
-                lane.begin(life.0, Header { part: part.to_owned(), nonce, parents, seen }, desk.stored_last);
+                lane.begin(
+                    (draft.schema(), life.0),
+                    Header { part: part.to_owned(), nonce, parents, seen },
+                    desk.stored_last,
+                );
             }
             let (begins_run, patch) = (lane.is_at_start(), draft.patch(desk.state(), now));
             let last = lane.push(&Entry::Patch(patch.clone()));
@@ -274,6 +282,19 @@ impl<'a> Stage<'a> {
         share.records.extend(lane.take_record(part));
         share.change.lanes.insert(part.to_owned(), lane);
         Ok(())
+    }
+
+    /// The laws would never count a bad stamp, but its signer must hear that at once.
+    fn check_stamp(&self, draft: &Draft, at: Time) -> Result<()> {
+        let Some(stamp) = draft.stamp() else { return Ok(()) };
+        if !self.snapshot.is_finalised() {
+            return Err(Error::stamps_need_finalising());
+        }
+        let (fleet, part) = (self.snapshot.fleet(), &*draft.part);
+        let checked = self.recalls.check_new_stamp(&stamp.says, Occasion { fleet, part, at });
+        checked.and_then(|()| check_sound(&stamp, fleet, part)).map_err(|why| {
+            Error::new(Code::BadInput, format!("line {}: the stamp for part {part:?} is refused: {why}", draft.line))
+        })
     }
 
     fn memo(&self, key: Key) -> Result<Option<Memo>> {

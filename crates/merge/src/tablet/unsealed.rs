@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::entry::Entry;
 use twinlaw_history::{
-    EffectId, EntryId, Header, Height, KeyId, Nonce, PLAIN_SCHEMA, PhotoId, Position, Run, RunBuilder, WriterId,
-    cbor_enum, limits,
+    EffectId, EntryId, Header, Height, KeyId, Nonce, PhotoId, Position, Run, RunBuilder, WriterId, cbor_enum, limits,
 };
 use twinlaw_laws::Moved;
 use twinlaw_replica::Result;
@@ -85,6 +84,7 @@ pub(super) struct OpenRun {
     recorded_bytes: usize,
     /// Of the entries after those bytes, unless the header is among them.
     prints: Vec<u8>,
+    pub schema: u64,
     pub seen: Vec<EffectId>,
     pub nonce: Nonce,
     /// The lane's last run in the store when it began.
@@ -134,11 +134,12 @@ impl UnsealedLane {
         self.closed.push_back_mut(Arc::new(run));
     }
 
-    pub(super) fn begin(&mut self, writer: WriterId, header: Header, stored_last: Option<RunPlace>) {
+    pub(super) fn begin(&mut self, (schema, writer): (u64, WriterId), header: Header, stored_last: Option<RunPlace>) {
         assert!(self.open.is_none(), "the open run is closed first");
-        let builder = RunBuilder::in_schema(PLAIN_SCHEMA, writer, &header);
+        let builder = RunBuilder::in_schema(schema, writer, &header);
         self.open = Some(OpenRun {
             builder,
+            schema,
             recorded_bytes: 0,
             prints: Vec::new(),
             seen: header.seen,
@@ -173,7 +174,7 @@ impl UnsealedLane {
             0 => Some(Record::Run { part, bytes }),
             _ => (!bytes.is_empty()).then_some(Record::Continued {
                 part,
-                schema: PLAIN_SCHEMA,
+                schema: open.schema,
                 bytes,
                 prints: std::mem::take(&mut open.prints).into(),
                 seen,

@@ -4,6 +4,7 @@
 //! for long, readers never see an order that is not yet durable, and a tick that fails leaves nothing behind.
 
 mod recalled;
+mod stamped;
 mod stated;
 mod struck;
 mod trial;
@@ -25,7 +26,7 @@ use twinlaw_history::entry::{Action, Entry, Time};
 use twinlaw_history::{
     Basis, EffectId, Hash, Header, LaneRun, Nonce, Run, RunBuilder, SealNumber, Tip, WriterId, limits,
 };
-use twinlaw_laws::{JudgeError, Judgement, Lanes, Order, RECALLS, Since, Stamp, State, judge_by, since};
+use twinlaw_laws::{JudgeError, Judgement, Lanes, Order, RECALLS, Since, Sitting, State, judge_by, since};
 use twinlaw_replica::replica::{Handle, load_in_batches};
 use twinlaw_replica::{Error, Result};
 use twinlaw_store::{RunPlace, Snapshot};
@@ -37,6 +38,9 @@ const HEADS_MAX: usize = 8;
 
 /// How long an order that has not been warmed waits for a lane's lock.
 const LOCK_WAIT: std::time::Duration = std::time::Duration::from_millis(1);
+
+/// Checking a stamp's signature takes as long as this many reads of a lane.
+const READS_PER_STAMP: usize = 40;
 
 /// The lanes that are searched for the entry that an order waits for.
 const SEARCHED_LANES_MAX: usize = 2;
@@ -224,13 +228,19 @@ impl<'a> Bench<'a> {
     /// Judges an order on the settled lanes, unless all that the plant holds would judge it otherwise.
     pub fn judge(&mut self, waiting: &WaitingOrder) -> Result<Judged> {
         self.moment.budget.begin_order(waiting.is_unwarmed);
-        self.moment.skips_patches = !waiting.order.reads_patches();
+        self.moment.skips_patches = self.may_skip_patches(&waiting.order)?;
         let at = Time::saturating_from_unix_ms(self.input.now_ms);
-        let stamp = Stamp { at, token: &waiting.token_name, root: self.moment.replica.root_seal() };
+        let sitting = Sitting {
+            fleet: self.moment.snapshot.fleet(),
+            at,
+            token: &waiting.token_name,
+            root: self.moment.replica.root_seal(),
+        };
         let laws = self.moment.replica.laws();
         let mut source = Source { bench: self, widest: false, read: BTreeSet::new() };
-        let settled = judge_by(laws, &waiting.order, &stamp, &mut source);
+        let settled = judge_by(laws, &waiting.order, &sitting, &mut source);
         source.bench.reads += settled.as_ref().map_or(source.read.len() * waiting.order.steps().len(), |it| it.reads);
+        source.bench.reads += settled.as_ref().map_or(0, |it| it.listed_stamps() * READS_PER_STAMP);
         if let Err(JudgeError::Lanes(error)) = &settled
             && error.unfetched().is_some()
             && waiting.releases()
@@ -241,7 +251,7 @@ impl<'a> Bench<'a> {
         if !waiting.is_plain_hold() && !waiting.is_voiding() && source.lanes().any(|lane| lane.widest.is_some()) {
             source.widest = true;
             let is_unknown = |source: &Source<'_, '_>| source.lanes().any(|lane| lane.is_unknown);
-            let widest = judge_by(laws, &waiting.order, &stamp, &mut source);
+            let widest = judge_by(laws, &waiting.order, &sitting, &mut source);
             let grounds = widest.as_ref().map(Grounds::of).unwrap_or_default();
             let mut missing = Vec::from_iter(source.lanes().flat_map(|lane| &lane.missing_grounds).copied());
             if !missing.is_empty() && waiting.releases() {

@@ -11,6 +11,7 @@ mod overlay;
 mod pieces;
 mod repeats;
 mod revocation;
+mod stamps;
 mod standing;
 #[cfg(test)]
 mod tests;

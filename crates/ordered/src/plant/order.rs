@@ -55,7 +55,9 @@ impl WaitingOrder {
         if !(1..=MAX_NAME_BYTES).contains(&token_name.len()) {
             return Err(Error::new(Code::BadInput, format!("a token's name has 1 to {MAX_NAME_BYTES} bytes")));
         }
-        Ok(WaitingOrder { is_own: false, ..WaitingOrder::new(Order::parse(json)?, token_name, json.len()) })
+        let order = Order::parse(json)?;
+        super::stamps::check_signatures(&order)?;
+        Ok(WaitingOrder { is_own: false, ..WaitingOrder::new(order, token_name, json.len()) })
     }
 
     pub(super) fn new(order: Order, token_name: &str, size_bytes: usize) -> WaitingOrder {

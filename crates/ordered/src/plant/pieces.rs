@@ -7,7 +7,7 @@ use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::limits::MAX_IDS;
 use twinlaw_history::entry::{Action, Step, Time};
 use twinlaw_history::{Basis, Domain, EntryId, Hash, Item, Run, limits};
-use twinlaw_laws::{Lanes, Order, Since, Stamp, State, judge_by};
+use twinlaw_laws::{Lanes, Order, Since, Sitting, State, judge_by};
 use twinlaw_replica::{Error, Result};
 
 /// Stands for the person and the token in these orders.
@@ -49,14 +49,19 @@ impl Plant {
     pub(crate) fn mark_pieces(&self, adopted: &[Item], intact: &BTreeSet<EntryId>, now_ms: i64) -> Result<Vec<Item>> {
         let mut lanes = BTreeMap::<_, Vec<_>>::new();
         adopted.iter().filter_map(Item::run).for_each(|run| lanes.entry(run.part()).or_default().push(run));
-        let stamp = Stamp { at: Time::saturating_from_unix_ms(now_ms), token: AUTHORITY, root: self.root_seal() };
+        let sitting = Sitting {
+            fleet: self.identity.fleet(),
+            at: Time::saturating_from_unix_ms(now_ms),
+            token: AUTHORITY,
+            root: self.root_seal(),
+        };
         let mut marks = Vec::new();
         for runs in lanes.values().flat_map(|runs| runs.chunks(MAX_IDS.min(limits::RUN_PARENTS))) {
             let pieces = Vec::from_iter(runs.iter().copied().filter(|run| !intact.contains(&run.last().id)));
             let Some(first) = pieces.first() else { continue };
             let parents: BTreeSet<_> = runs.iter().flat_map(|run| run.parents()).collect();
             let mut heads = Above(runs.iter().map(|run| run.last()).filter(|last| !parents.contains(last)).collect());
-            let judgement = judge_by(self.laws(), &mark(self, first.part(), &pieces), &stamp, &mut heads);
+            let judgement = judge_by(self.laws(), &mark(self, first.part(), &pieces), &sitting, &mut heads);
             for write in judgement.map_err(|error| Error::unreadable("an adoption's mark", error))?.writes {
                 marks.push(Item::Run(write.into_run(self.identity.id(), self.nonce)?));
             }

@@ -58,7 +58,9 @@ impl Plant {
         } else if let Some(Awaited::Recall) = awaited {
             Some(format!("a recall now covers part {part:?}"))
         } else if let Some(Awaited::StruckHold(name)) = awaited {
-            Some(format!("part {name:?} now rests on a value from a file that may be a struck one again"))
+            Some(format!(
+                "part {name:?} now rests on a value from a file that may be a struck one again, or lacks a stamp"
+            ))
         } else {
             unread.first().map(|name| format!("this plant holds history of part {name:?} that it cannot read yet"))
         })

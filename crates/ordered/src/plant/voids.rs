@@ -5,7 +5,7 @@ use crate::Plant;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Reader;
 use twinlaw_history::entry::{Action, Entry, Fields, Resolved, Step, order_id};
-use twinlaw_laws::Order;
+use twinlaw_laws::{Order, Withdrawal};
 use twinlaw_replica::recall::{Unwritten, Void};
 use twinlaw_replica::{Code, Error, Result};
 
@@ -107,8 +107,12 @@ impl WaitingOrder {
 
     /// A recall since a time that has not come would spare the values that are being taken now.
     pub(crate) fn check_since(&self, now_ms: i64) -> Result<()> {
-        self.order.steps().try_for_each(|(_, step)| match step.action {
-            Action::Recall { since: Some(since), .. } if since.unix_ms() > now_ms => {
+        let since_of = |step: &Step| match &step.action {
+            Action::Recall { of, since, .. } => since.or_else(|| Withdrawal::of(of.lot()?)?.since),
+            _ => None,
+        };
+        self.order.steps().try_for_each(|(_, step)| match since_of(step) {
+            Some(since) if since.unix_ms() > now_ms => {
                 let since = twinlaw_laws::time_text(since);
                 Err(Error::new(
                     Code::BadInput,

@@ -135,15 +135,16 @@ impl Plant {
         waiting.check_since(now_ms)?;
         let (at, recalls) =
             (Time::saturating_from_unix_ms(now_ms), moment.state(RECALLS, State::clone)?.unwrap_or_default());
+        waiting.check_stamps(&moment.snapshot, &recalls, now_ms)?;
         let mut lanes = Source {
             moment: &moment,
-            recalls: waiting.releases().then_some((&recalls, at)),
+            recalls: (waiting.releases() || recalls.has_withdrawals()).then_some((&recalls, at)),
             fields: waiting.fields_by_part(),
             expected: waiting.expected_parts(),
             before: BTreeMap::new(),
             paid: BTreeSet::new(),
         };
-        let mut states = match rehearse(self.laws(), order, at, &mut lanes)? {
+        let mut states = match rehearse(self.laws(), order, (moment.snapshot.fleet(), at), &mut lanes)? {
             Rehearsal::Accepted(states) => states,
             Rehearsal::Rejected(all) => {
                 let blockers = all.into_iter().map(|(part, rejection)| Blocking::new(part, rejection));

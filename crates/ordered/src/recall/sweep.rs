@@ -10,14 +10,14 @@ use crate::{Plant, WaitingOrder};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use twinlaw_history::cbor::{Codec, Malformed, Reader, Writer};
-use twinlaw_history::entry::{Action, Entry, Fields, FieldsRef, Sketch, Step};
+use twinlaw_history::entry::{Action, Body, Entry, Fields, FieldsRef, Patch, Sketch, Stamp, Step};
 use twinlaw_history::{EffectId, Pack, PlanId, WriterId, cbor_struct};
 use twinlaw_laws::{RECALLS, Recall, State};
 use twinlaw_replica::recall::SlowClocks;
 use twinlaw_replica::recall::layers::{Clue, after};
 use twinlaw_replica::recall::row::terms_of_recall;
 use twinlaw_replica::recall::{Moment, Upkeep};
-use twinlaw_replica::recall::{Void, voids_owed};
+use twinlaw_replica::recall::{Void, may_have_backdated_stamps, voids_owed};
 use twinlaw_replica::{Code, Result};
 use twinlaw_store::{Cursor, LogPosition, Snapshot};
 
@@ -441,7 +441,7 @@ impl Sweep {
     }
 }
 
-/// Whether a run, whose entries were checked when it was admitted, has a value or a field that a recall covers, or a void that
+/// Whether a run, whose entries were checked when it was admitted, has a value, a field or a stamp that a recall covers, or a void that
 /// says more or less of a recall than this plant knows, or whose end goes by its date.
 fn may_be_owed<'a>(
     entries: &'a [u8],
@@ -458,6 +458,7 @@ fn may_be_owed<'a>(
         // Only its lane can show that a value is older than a recall's `since`.
         of_gauge.iter().any(|recall| Recall { since: None, ..*recall }.covers(value.at(), seen))
     };
+    let is_withdrawn = |stamp: &Stamp| recalls.withdrawals_of(&stamp.says.credential).next().is_some();
     let differs = |step: &Step| match step.action.carried_recall() {
         Some((recall, end)) => {
             recalls.recall(&recall).is_none_or(|known| known.end != end || end.is_some_and(|it| !it.must_be_seen))
@@ -465,6 +466,7 @@ fn may_be_owed<'a>(
         None => {
             recalls.recalls_any_of(step.fields.borrowed())
                 || matches!(step.action, Action::Revise { plan, .. } if has_recalled_line(plan))
+                || matches!(&step.action, Action::Stamp(stamp) if is_withdrawn(stamp))
         }
     };
     let mut last = FieldsRef::default();
@@ -478,6 +480,7 @@ fn may_be_owed<'a>(
             Some(_) => {}
             None => match Entry::decode(&mut r) {
                 Ok(Entry::Patch(patch)) if is_of_a_lot(patch.fields) => return true,
+                Ok(Entry::Patch(Patch { body: Body::Stamp(stamp), .. })) if is_withdrawn(&stamp) => return true,
                 Ok(Entry::Patch(_)) => {}
                 Ok(Entry::Submission(order)) => return order.steps.iter().any(differs),
                 _ => break,
@@ -504,8 +507,9 @@ impl Owing for Moment<'_> {
     fn owed(&self, recalls: &State, part: &str) -> Result<Vec<Void>> {
         // A clone of a busy lane's state makes the next patch copy its measurements.
         let look = |lane: &State| {
-            let may_be_owed_more =
-                !recalls.old_ends(lane).is_empty() || self.replica.slow_clocks().may_bear_on(recalls, lane);
+            let may_be_owed_more = !recalls.old_ends(lane).is_empty()
+                || self.replica.slow_clocks().may_bear_on(recalls, lane)
+                || may_have_backdated_stamps(recalls, lane);
             (voids_owed(recalls, part, lane, &[]), may_be_owed_more.then(|| lane.clone()))
         };
         match self.state_or_later(part, look)?.unwrap_or_default() {

@@ -11,7 +11,7 @@ use twinlaw_laws::{RECALLS, State, Status};
 /// Why a part is worse than its reading.
 pub enum Awaited {
     Recall,
-    /// The named part reads `released`, and is owed the hold for struck values.
+    /// The named part reads `released`, and is owed the hold for struck values or for missing stamps.
     StruckHold(String),
 }
 
@@ -76,7 +76,7 @@ impl Replica {
             let look = |state: &State, _: &_| {
                 let recalled = recalls.as_ref().and_then(|recalls| once_recalled(recalls, &part, state));
                 let then = recalled.as_ref().unwrap_or(state);
-                let may_be_held = then.may_be_owed_for_struck_values() && then.status() == Status::Released;
+                let may_be_held = then.may_be_owed_alone() && then.status() == Status::Released;
                 Look {
                     is_worse: recalled.as_ref().is_some_and(|then| is_worse(then, state)),
                     is_owed_a_void: recalled.is_some(),
@@ -112,6 +112,6 @@ impl Look {
         let Some(state) = &self.may_be_held else { return Ok(false) };
         let is_due = self.is_owed_a_void
             || reader.replica.moment_of(reader.snapshot.clone()).has_changed_since_the_upgrade(part, false)?;
-        Ok(is_due && has_a_hold(&state.steps_for_struck_values(&reader.lane(part, None)?)))
+        Ok(is_due && has_a_hold(&state.steps_owed_alone(&reader.lane(part, None)?)))
     }
 }

@@ -24,6 +24,7 @@ mod survey;
 mod unwritten;
 mod upkeep;
 mod uses;
+mod withdrawals;
 
 pub(crate) use catalogue::Catalogue;
 pub use components::Component;
@@ -37,6 +38,7 @@ pub use survey::{Survey, Surveyed};
 pub use unwritten::Unwritten;
 pub use upkeep::Upkeep;
 pub use uses::{Use, Uses};
+pub use withdrawals::may_have_backdated_stamps;
 
 use crate::read::Reader;
 use crate::read::Withheld;

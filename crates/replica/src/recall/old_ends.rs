@@ -20,8 +20,8 @@ struct Ender {
 }
 
 impl Replica {
-    /// The voids that `part`, whose state is `lane`, is owed for such values, and for those of a slow tablet. It calls `before_loading`
-    /// unless the states are enough to tell that there are none.
+    /// The voids that `part`, whose state is `lane`, is owed for such values, and for those of a slow tablet, and the holds for
+    /// stamps that may be backdated. It calls `before_loading` unless the states are enough to tell that there are none.
     pub fn voids_of_early_values(
         &self,
         snapshot: &Snapshot,
@@ -30,6 +30,7 @@ impl Replica {
         before_loading: impl Fn() -> Result<()>,
     ) -> Result<Vec<Void>> {
         let mut owed = self.voids_for_slow_clocks(snapshot, recalls, (part, lane), &before_loading)?;
+        owed.extend(self.holds_for_backdated_stamps(snapshot, recalls, (part, lane), &before_loading)?);
         for recall in recalls.old_ends(lane) {
             before_loading()?;
             let enders = self.enders(snapshot, &recall)?;

@@ -45,7 +45,7 @@ fn may_bear(run: &Run) -> bool {
 
 /// Whether a plant that is not asked for this state's release may owe it a step.
 pub(super) fn is_watched(state: &State, status: Status) -> bool {
-    (status == Status::Released || state.has_a_struck_hold()) && state.may_be_owed_for_struck_values()
+    (status == Status::Released || state.has_a_struck_hold()) && state.may_be_owed_alone()
 }
 
 impl Moment<'_> {
@@ -97,7 +97,7 @@ impl Moment<'_> {
 }
 
 impl Replica {
-    /// The hold and the lifts that `part`, whose state is `state`, is owed for struck values. It calls `before_loading` unless the state
+    /// The hold and the lifts that `part`, whose state is `state`, is owed for struck values or missing stamps. It calls `before_loading` unless the state
     /// is enough to tell that there are none.
     pub fn steps_for_struck_values(
         &self,
@@ -105,11 +105,11 @@ impl Replica {
         (part, state): (&str, &State),
         before_loading: impl Fn() -> Result<()>,
     ) -> Result<Vec<Action>> {
-        if !state.may_be_owed_for_struck_values() {
+        if !state.may_be_owed_alone() {
             return Ok(Vec::new());
         }
         before_loading()?;
-        self.with_passing_lane(part, snapshot, |it| Ok(state.steps_for_struck_values(it.all.lane())))
+        self.with_passing_lane(part, snapshot, |it| Ok(state.steps_owed_alone(it.all.lane())))
     }
 
     /// Comes before a plant admits anything. The parts that were released until its first call are listed, and are not held.

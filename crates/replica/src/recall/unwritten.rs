@@ -54,7 +54,7 @@ impl Replica {
             let may_be_held = then.status() == Status::Released
                 && is_watched(&then, Status::Released)
                 && (!voids.is_empty() || moment.has_changed_since_the_upgrade(part, false)?);
-            let struck = if may_be_held { then.steps_for_struck_values(lane) } else { Vec::new() };
+            let struck = if may_be_held { then.steps_owed_alone(lane) } else { Vec::new() };
             if has_a_hold(&struck) || (!voids.is_empty() && is_worse(&then, &state)) {
                 // The hold depends on the times of the voids.
                 owed.extend(

@@ -63,9 +63,10 @@ impl Author {
     /// An accepted order of one step: a `revise` if there is a plan, and otherwise a `hold`.
     pub fn order(&self, key: &str, part: &str, parents: &[Position], plan: Option<PlanId>, named: Vec<Named>) -> Run {
         let (action, outcome) = match plan {
-            Some(plan) => {
-                (Action::Revise { revision: "A".into(), plan }, Outcome::Revised { replaces: vec![], ends: vec![] })
-            }
+            Some(plan) => (
+                Action::Revise { revision: "A".into(), plan, needs: None },
+                Outcome::Revised { replaces: vec![], ends: vec![] },
+            ),
             None => (
                 Action::Hold { reference: "H-12".into(), text: "gauge out of calibration".into() },
                 Outcome::Held { ended: vec![] },
@@ -81,6 +82,7 @@ impl Author {
             named,
             rejection: None,
             allow_stale: false,
+            stamps: Vec::new(),
         };
         let mut run = self.begin(part, parents);
         run.push(&Entry::Submission(Submission { key: key.into(), by: "quality-4".into(), steps, share: None }.into()));

@@ -6,7 +6,7 @@ use crate::state::decisions::update;
 use crate::state::{Key, SortedMap, SortedSet, ascending};
 use std::collections::BTreeSet;
 use twinlaw_history::EffectId;
-use twinlaw_history::entry::{Fields, FieldsRef, PlainField, RecallEnd, Suspect};
+use twinlaw_history::entry::{Fields, FieldsRef, PlainField, RecallEnd, STAMP_FIELD, Suspect};
 
 /// The recalls that a lane has holds for. Where copies differ, the least lot and text win.
 #[derive(Debug, Clone, Default)]
@@ -20,6 +20,10 @@ impl HeldLots {
             None => (new, end),
         };
         self.0.insert(recall, merged);
+    }
+
+    pub fn has(&self, recall: &EffectId) -> bool {
+        self.0.contains_key(recall)
     }
 
     pub fn has_ended(&self, recall: &EffectId) -> bool {
@@ -52,10 +56,12 @@ pub(super) struct RecalledLots {
     by_field: Index<PlainField>,
     /// The same, each only under the field that the fewest shared when it began. Thousands of heats may share an alloy.
     by_rarest: Index<PlainField>,
+    has_withdrawals: bool,
 }
 
 impl RecalledLots {
     pub fn begin(&mut self, id: EffectId, lot: &Fields, is_open: bool) {
+        self.has_withdrawals |= lot.get(STAMP_FIELD).is_some();
         update(&mut self.by_lot, lot, |ids| ids.insert(id));
         let fields = Vec::from_iter(lot.iter().filter(|_| is_open).map(PlainField::of));
         if let Some(rarest) = fields.iter().min_by_key(|field| self.by_field.get(*field).map_or(0, SortedSet::size)) {
@@ -96,6 +102,17 @@ impl State {
         self.has_recalled_lots() && fields.iter().any(|field| self.recalls_field(&PlainField::of(field)))
     }
 
+    /// Whether it has any [withdrawal](crate::Withdrawal).
+    pub fn has_withdrawals(&self) -> bool {
+        self.decisions.recalls.lots.has_withdrawals
+    }
+
+    /// The open recalls that have this field, in any spelling.
+    pub(crate) fn open_recalls_with(&self, field: (&str, &str)) -> Vec<Recall<'_>> {
+        let ids = listed(&self.decisions.recalls.lots.by_field, &PlainField::of(field));
+        ids.filter_map(|id| self.recall(&id)).filter(|recall| recall.end.is_none()).collect()
+    }
+
     fn recalls_field(&self, field: &PlainField) -> bool {
         let recalls = &self.decisions.recalls;
         listed(&recalls.lots.by_field, field).any(|id| !recalls.ends.contains_key(&id))
@@ -108,7 +125,7 @@ impl State {
         let recalled = BTreeSet::from_iter(fields.map(PlainField::of).filter(|field| self.recalls_field(field)));
         let has_all = |lot: &Fields| lot.iter().all(|field| recalled.contains(&PlainField::of(field)));
         let ids = ascending(recalled.iter().flat_map(|field| listed(&self.decisions.recalls.lots.by_rarest, field)));
-        let unnamed = ids.filter(|id| !lane.decisions.held_lots.0.contains_key(id)).filter_map(|id| self.recall(&id));
+        let unnamed = ids.filter(|id| !lane.decisions.held_lots.has(id)).filter_map(|id| self.recall(&id));
         unnamed.filter(|recall| recall.end.is_none() && recall.of.lot().is_some_and(has_all)).collect()
     }
 }

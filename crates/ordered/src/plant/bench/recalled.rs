@@ -23,9 +23,12 @@ impl Bench<'_> {
     /// struck values, in this tick. For the orders that a revocation calls for there, the release waits.
     pub fn judge_after_recalls(&mut self, waiting: &WaitingOrder) -> Result<Judged> {
         waiting.check_since(self.input.now_ms)?;
+        self.check_stamps(waiting)?;
         loop {
             let mut judged = self.judge(waiting)?;
-            let (Judged::Now(judgement), true) = (&judged, waiting.releases()) else { return Ok(judged) };
+            let (Judged::Now(judgement), true) = (&judged, waiting.releases()) else {
+                return self.after_withdrawals(waiting, judged);
+            };
             let lane = self.open(RECALLS)?;
             let (admitted, held) = (lane.settled.state.clone(), lane.fullest().clone());
             let (is_unknown, deferred) = (lane.is_unknown, lane.deferred.clone());
@@ -92,7 +95,7 @@ impl Bench<'_> {
         Ok(!replica.revocation_orders_in(snapshot, parts.iter().map(String::as_str))?.is_empty())
     }
 
-    fn owed_whatever_the_order(&self, recalls: &State, parts: &[String]) -> Result<Vec<Void>> {
+    pub(super) fn owed_whatever_the_order(&self, recalls: &State, parts: &[String]) -> Result<Vec<Void>> {
         let owed = self.owed(recalls, parts, &BTreeMap::new());
         if owed.is_empty() { self.owed_for_old_ends(recalls, parts) } else { Ok(owed) }
     }

@@ -78,8 +78,8 @@ pub(super) fn orders_about<'e>(
                 Body::Measure(_) => measurements.push(position.id),
                 // No order can take these back, or a receipt, so a person must look at the part.
                 Body::Correct(_) | Body::Tag { .. } | Body::Untag { .. } | Body::Count { .. } => needs_hold = true,
-                // A flag stops a release by itself, and nothing rests on a note.
-                Body::Flag(_) | Body::Note { .. } => {}
+                // A flag stops a release by itself, and nothing rests on a note. A stamp is its signer's word, whoever carried it.
+                Body::Flag(_) | Body::Note { .. } | Body::Stamp(_) => {}
             },
             Entry::Receipt(receipt) => needs_hold |= receipt.rejection.is_none(),
             _ => {}

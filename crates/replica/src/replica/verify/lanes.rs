@@ -76,6 +76,10 @@ impl Log<'_> {
 }
 
 impl Archive for Log<'_> {
+    fn fleet(&self) -> twinlaw_history::FleetId {
+        self.snapshot.fleet()
+    }
+
     fn lane(&self, part: &str) -> Option<Arc<Lane>> {
         if let Some(lane) = self.loaded.borrow().get(part) {
             return Some(lane.clone());

@@ -1,0 +1,109 @@
+//! The holds that plants owe a lane for its stamps: that of a withdrawal, and one for a release that a split has left unstamped.
+
+use super::checks::{Fitting, Grader};
+use crate::state::{Recall, ascending};
+use crate::{State, Status, instant, time_text};
+use twinlaw_history::entry::{Action, Credential, Fields, STAMP_FIELD, STAMP_SINCE_FIELD, Stamp, Time};
+use twinlaw_history::{Domain, EntryId, Hash, PublicKey, StampId};
+
+/// The `ref` of the hold for a release that lacks stamps. It starts with [`STAMP_FIELD`], so only stamps can lift it.
+pub const UNSTAMPED_HOLD: &str = "twinlaw/stamp-missing";
+const NAMED_NEEDS_MAX: usize = 8;
+
+/// The recall of a key's stamps. History has it as the recall of a lot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Withdrawal {
+    pub key: PublicKey,
+    /// It spares the stamps that a plant had before this.
+    pub since: Option<Time>,
+}
+
+impl Withdrawal {
+    /// A time that cannot be read spares nothing.
+    pub fn of(lot: &Fields) -> Option<Withdrawal> {
+        let text = lot.get(STAMP_FIELD)?;
+        let key = text.parse().ok().map(|Hash(key)| key).filter(|key| hex::encode(key) == text)?;
+        Some(Withdrawal { key, since: lot.get(STAMP_SINCE_FIELD).and_then(|since| instant(since).ok()) })
+    }
+
+    pub fn lot(&self) -> Fields {
+        let (key, since) = (hex::encode(self.key), self.since.map(time_text).unwrap_or_default());
+        Fields::new([(STAMP_FIELD, &*key), (STAMP_SINCE_FIELD, &*since)]).expect("they are within the limits")
+    }
+}
+
+/// These are for the state of [`RECALLS`](crate::RECALLS).
+impl State {
+    /// The withdrawals of any key in a credential.
+    pub fn withdrawals_of<'a>(&'a self, credential: &'a Credential) -> impl Iterator<Item = (Recall<'a>, Withdrawal)> {
+        let warrants = credential.warrants().filter(|_| self.has_withdrawals());
+        warrants.flat_map(|warrant| {
+            let recalls = self.open_recalls_with((STAMP_FIELD, &warrant.key_text())).into_iter();
+            let withdrawals = recalls.filter_map(|recall| Some((recall, Withdrawal::of(recall.of.lot()?)?)));
+            withdrawals.filter(|(_, withdrawal)| withdrawal.key == warrant.key)
+        })
+    }
+
+    /// The holds that `lane` is owed for withdrawals. `was_had` says whether a plant had the patch with this id before this time.
+    pub fn holds_for_withdrawals(&self, lane: &State, was_had: impl Fn(EntryId, Time) -> bool) -> Vec<Action> {
+        if !self.has_withdrawals() {
+            return Vec::new();
+        }
+        let (sifted, mut owed) = (lane.sifted(), std::collections::BTreeMap::new());
+        let is_older = |id: &StampId, stamp: &Stamp, since: Time| {
+            let mut patches = sifted.evidence.stamps.iter().filter(|(_, same)| same == stamp);
+            stamp.says.at < since
+                && (lane.decisions.stamping.shown_at(id).is_some_and(|at| at < since)
+                    || patches.any(|(patch, _)| was_had(*patch, since)))
+        };
+        for (id, stamp) in sifted.stamps() {
+            for (recall, Withdrawal { since, .. }) in self.withdrawals_of(&stamp.says.credential) {
+                let is_carried = lane.decisions.held_lots.has(&recall.id) || owed.contains_key(&recall.id);
+                if !is_carried && !since.is_some_and(|since| is_older(&id, stamp, since)) {
+                    owed.insert(recall.id, recall.step());
+                }
+            }
+        }
+        owed.into_values().collect()
+    }
+}
+
+impl State {
+    /// The hold that a released part is owed if it rests on a step that lacks its stamps. Such a step was judged at a plant that
+    /// had not heard of the needs, or of a withdrawal. Only stamps that receipts list count here, so no signature is checked.
+    pub fn hold_for_missing_stamps(&self) -> Option<Action> {
+        let (decisions, stamping) = (&*self.decisions, &self.decisions.stamping);
+        let is_in_doubt = !stamping.withdrawn_keys.is_empty() || !decisions.dispositions.is_empty();
+        if !self.has_had_needs() || !is_in_doubt || !self.has_a_live_release() {
+            return None;
+        }
+        let (sifted, live) = (self.sifted(), decisions.standing_releases(false));
+        let (fitting, mut grader, mut lacking) = (Fitting::new(sifted.listed_stamps()), Grader::new(self), Vec::new());
+        for check in self.checks_of_a_lift() {
+            for need in &check.needs {
+                let stamps = fitting.of(&check, need);
+                let relied_on =
+                    stamps.iter().filter(|(id, _)| stamping.steps_of(id).iter().any(|it| live.contains(it)));
+                let released_on = Vec::from_iter(relied_on.map(|(_, stamp)| stamp.says.evidence));
+                let is_backed = stamps.iter().any(|(_, stamp)| {
+                    !stamping.is_withdrawn(stamp)
+                        && (released_on.contains(&stamp.says.evidence) || grader.is_fresh(stamp))
+                });
+                lacking.extend((!is_backed).then(|| check.label(need)));
+            }
+        }
+        if lacking.is_empty() || self.status() != Status::Released {
+            return None;
+        }
+        // The mark makes the hold another order for each release and each set of needs, and the same at every plant.
+        let lacking = Vec::from_iter(ascending(lacking));
+        let mark = Hash(Domain::Evidence.hash(format!("{live:?}{lacking:?}").as_bytes()));
+        let text = format!(
+            "this part was released, but a plant that was cut off took a step without the stamps that it needs, or with a withdrawn \
+             one. Stamp and then lift this hold. It lacks: {}. Check {mark:.12}.",
+            lacking[..lacking.len().min(NAMED_NEEDS_MAX)].join(", ")
+        );
+        let was_lifted = decisions.holds.values().any(|hold| hold.reference == UNSTAMPED_HOLD && hold.text == text);
+        (!was_lifted).then(|| Action::Hold { reference: UNSTAMPED_HOLD.to_owned(), text })
+    }
+}

@@ -1,0 +1,113 @@
+//! How each need of a part's release stands, for people. It depends on the time and on signatures, so it is no part of a reading.
+
+use super::Occasion;
+use super::checks::{Fitting, Grade, Grader, is_shared_out};
+use crate::{State, time_text};
+use serde::{Deserialize, Serialize};
+use twinlaw_history::entry::{Meaning, STAMP_FIELD, Stamp};
+use twinlaw_history::{EntryId, StampId};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NeedState {
+    Met,
+    Missing,
+    /// The part has changed since the stamp.
+    Stale,
+    Withdrawn,
+    /// The warrant ran out before any receipt showed the stamp, or the stamp's time has not come.
+    Expired,
+    /// Each need of its list has a stamp, but one person would have to fill two roles.
+    SamePerson,
+}
+
+impl NeedState {
+    pub fn name(self) -> &'static str {
+        ["met", "missing", "stale", "withdrawn", "expired", "same-person"][self as usize]
+    }
+}
+
+/// One need, with the sound stamps that come nearest to meeting it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShownNeed {
+    /// A role, perhaps with `@` and an operation.
+    pub need: String,
+    /// `release`, `dispose` or `revise`.
+    pub means: String,
+    pub finding: Option<EntryId>,
+    pub verdict: Option<String>,
+    pub state: NeedState,
+    pub stamps: Vec<ShownStamp>,
+}
+
+/// Times are in RFC 3339. `from` and `until` are those of the person's warrant.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShownStamp {
+    pub id: StampId,
+    pub person: String,
+    pub key: String,
+    pub at: String,
+    pub from: String,
+    pub until: String,
+}
+
+impl ShownStamp {
+    fn of((id, stamp): (StampId, &Stamp)) -> ShownStamp {
+        let holder = stamp.says.credential.holder();
+        let [at, from, until] = [stamp.says.at, holder.from, holder.until].map(time_text);
+        ShownStamp { id, person: holder.person.clone(), key: holder.key_text(), at, from, until }
+    }
+}
+
+impl State {
+    /// What a release needs, and what the lift of a withdrawal's hold needs besides. It is empty if no stamp is required.
+    /// A need that a live release has met stays met, unless its stamp is withdrawn.
+    pub fn needs(&self, Occasion { fleet, part, at }: Occasion<'_>) -> Vec<ShownNeed> {
+        if !self.has_had_needs() {
+            return Vec::new();
+        }
+        let (decisions, mut checks) = (&*self.decisions, self.checks_of_a_release());
+        let is_guarded = decisions.open_holds.values().any(|hold| hold.reference.starts_with(STAMP_FIELD));
+        if is_guarded {
+            let of_revisions = self.checks_of_a_lift().into_iter();
+            checks.extend(of_revisions.filter(|check| matches!(check.subject, Some(Meaning::Revise { .. }))));
+        }
+        let live = if is_guarded { Vec::new() } else { decisions.standing_releases(false) };
+        let (fitting, mut grader, mut shown) = (Fitting::new(self.stamps()), Grader::new(self), Vec::new());
+        for check in checks {
+            let nearest = Vec::from_iter(check.needs.iter().map(|need| {
+                let sound = fitting.of(&check, need).into_iter().filter(|(_, stamp)| stamp.check(fleet, part).is_ok());
+                let is_relied_on = |id| decisions.stamping.steps_of(&id).iter().any(|step| live.contains(step));
+                let graded = Vec::from_iter(sound.map(|it| match grader.grade(it, at) {
+                    Grade::Stale | Grade::Untimely if is_relied_on(it.0) => (Grade::Meets, it),
+                    grade => (grade, it),
+                }));
+                let best = graded.iter().map(|(grade, _)| *grade).max();
+                (best, Vec::from_iter(graded.into_iter().filter(|it| Some(it.0) == best).map(|(_, it)| it)))
+            }));
+            let lacks_people = nearest.iter().all(|(best, _)| *best == Some(Grade::Meets))
+                && !is_shared_out(nearest.iter().map(|(_, all)| all.iter().map(|it| it.1).collect()).collect());
+            let disposed = match check.subject {
+                Some(Meaning::Dispose { finding, verdict }) => Some((finding, verdict.to_string())),
+                _ => None,
+            };
+            let (finding, verdict) = disposed.unzip();
+            shown.extend(check.needs.iter().zip(nearest).map(|(need, (best, stamps))| ShownNeed {
+                need: (*need).to_owned(),
+                means: check.subject.as_ref().map_or("release", Meaning::kind).to_owned(),
+                finding,
+                verdict: verdict.clone(),
+                state: match best {
+                    None => NeedState::Missing,
+                    Some(Grade::Withdrawn) => NeedState::Withdrawn,
+                    Some(Grade::Untimely) => NeedState::Expired,
+                    Some(Grade::Stale) => NeedState::Stale,
+                    Some(Grade::Meets) if lacks_people => NeedState::SamePerson,
+                    Some(Grade::Meets) => NeedState::Met,
+                },
+                stamps: stamps.into_iter().map(ShownStamp::of).collect(),
+            }));
+        }
+        shown
+    }
+}
