@@ -23,6 +23,7 @@ from twinlaw_verifier.format.submissions import Install, Remove, Step
 from twinlaw_verifier.laws import ordered
 from twinlaw_verifier.laws.cursors import Cursor
 from twinlaw_verifier.laws.effects import Copy
+from twinlaw_verifier.laws.needs import Sitting
 from twinlaw_verifier.laws.states import State
 
 from .drafts import Tree
@@ -78,11 +79,12 @@ def shares(
         is_reached = rejection is None
         for lane in [part] if assembly is None else states:
             reads: set[str] = set()
-            judged = ordered.judge(step, lane, partial(read, index, reads)) if is_reached else None
+            reader, sitting = partial(read, index, reads), Sitting(bytes(32), at)
+            judged = ordered.judge(step, lane, reader, sitting) if is_reached else None
             if isinstance(judged, Rejection):
                 rejection = judged
             elif judged is not None:
-                written[lane].copies.append(Copy(step, judged, at, states[lane].laws))
+                written[lane].copies.append(Copy(step, judged.outcome, at, states[lane].laws))
             if lane in (part, assembly) or not isinstance(judged, Rejection | None):
                 written[lane].indexes.append(index)
                 written[lane].reads |= reads

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from ..refusal import Refusal, require
-from . import fields
+from . import fields, stamps
 from .cbor import Value
 from .fields import MIB, Id
 from .records import (
@@ -20,6 +20,7 @@ from .records import (
     time,
     verdict,
 )
+from .stamps import Stamp
 
 PHOTO_BYTES_MAX = 32 * MIB
 TIE_MAX = 1024
@@ -86,7 +87,7 @@ class Correct:
     verdict: Verdict | None
 
 
-Content: TypeAlias = Measure | Flag | Note | Tag | Untag | Count | Correct
+Content: TypeAlias = Measure | Flag | Note | Tag | Untag | Count | Correct | Stamp
 
 
 @dataclass(frozen=True)
@@ -108,7 +109,7 @@ def is_fix(correct: Correct) -> bool:
 
 
 def parse(kind: int, record: Record, schema: int) -> Patch:
-    at, by, content = record.take(time), record.maybe(name), _content(kind, record)
+    at, by, content = record.take(time), record.maybe(name), _content(kind, record, schema)
     if schema < 4:
         return Patch(at, by, content, record.maybe(name))
     source, stated, tie = record.maybe(name), record.maybe(stated_fields), record.maybe(_tie)
@@ -127,7 +128,7 @@ def _tie(value: Value) -> int:
     return tie
 
 
-def _content(kind: int, record: Record) -> Content:
+def _content(kind: int, record: Record, schema: int) -> Content:
     take, maybe = record.take, record.maybe
     match kind:
         case 0:
@@ -158,6 +159,8 @@ def _content(kind: int, record: Record) -> Content:
             return Count(take(name), take(_delta))
         case 6:
             return Correct(take(fields.b32), take(prose), maybe(decimal), maybe(verdict))
+        case 10 if schema >= 6:
+            return Stamp(take(stamps.stamp))
         case _:
             raise Refusal(f"unknown kind of entry {kind}")
 

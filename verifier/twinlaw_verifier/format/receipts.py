@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from ..refusal import Refusal, require
-from . import fields, submissions
+from . import fields, stamps, submissions
 from .cbor import Value
 from .fields import Basis, Id, ids
 from .records import Record, Word, name, time
@@ -114,6 +114,8 @@ _OUTCOME_OF: dict[type, type] = {
     submissions.Clear: Noted,
     submissions.Recall: Noted,
     submissions.EndRecall: RecallsEnded,
+    stamps.Stamp: Noted,
+    stamps.Grant: Noted,
 }
 
 
@@ -144,6 +146,10 @@ class Reason(Word):
     MISMATCHED_FIELD = 17
     NOTHING_IN_DOUBT = 18
     RECALL_IN_DOUBT = 19
+    MISSING_STAMP = 20
+    STALE_STAMP = 21
+    SAME_PERSON = 22
+    NOTHING_TO_VERIFY = 23
 
 
 @dataclass(frozen=True)
@@ -174,6 +180,7 @@ class Receipt:
     named: tuple[NamedLane, ...]
     rejection: Rejection | None
     allow_stale: bool | None
+    stamps: tuple[tuple[int, Id], ...]
 
 
 def blocker_order(blocker: Blocker) -> tuple[bool, Blocker]:
@@ -192,17 +199,23 @@ def parse(record: Record, submission: Submission, schema: int) -> Receipt:
         named=record.maybe(_named) or (),
         rejection=record.maybe(_rejection),
         allow_stale=record.maybe(fields.boolean) if schema >= 2 else None,
+        stamps=(record.maybe(_stamps) or ()) if schema >= 6 else (),
     )
     require(receipt.allow_stale is not False, "allow_stale is false rather than absent")
     if receipt.rejection is not None and receipt.rejection.reason is Reason.NO_SUCH_RECALL:
         require(schema >= 2, "schema 1 has no reason 16")
     if receipt.rejection is not None and receipt.rejection.reason > Reason.NO_SUCH_RECALL:
         require(schema >= 4, f"schema {schema} has no reason above 16")
-    wanted = [
-        _outcome_of(step.action)
+    if receipt.rejection is not None and receipt.rejection.reason >= Reason.MISSING_STAMP:
+        require(schema >= 6, f"schema {schema} has no reason above 19")
+    passed = [
+        step
         for step in submission.steps
         if receipt.rejection is None or step.index < receipt.rejection.step
     ]
+    has_steps = {index for index, _ in receipt.stamps} <= {step.index for step in passed}
+    require(has_steps, "a stamp is listed for no step that passed")
+    wanted = [_outcome_of(step.action) for step in passed]
     found = [type(outcome) for outcome in receipt.outcomes]
     require(found == wanted, "the receipt's outcomes do not answer its submission")
     return receipt
@@ -237,6 +250,14 @@ def _outcome(value: Value) -> Outcome:
             return EndResolved(name(gauge), time(ended), fields.u32(round))
         case kind, rest:
             raise Refusal(f"no outcome is of kind {kind} with {len(rest)} fields")
+
+
+def _stamps(value: Value) -> tuple[tuple[int, Id], ...]:
+    pairs = (fields.array(pair, 2) for pair in fields.array(value))
+    found = tuple((fields.u32(step), fields.b32(id)) for step, id in pairs)
+    require(len(found) > 0, "the stamps are empty rather than absent")
+    fields.require_ascending(found, "the stamps")
+    return found
 
 
 def _named(value: Value) -> tuple[NamedLane, ...]:

@@ -66,6 +66,7 @@ class Disposition(Word):
     REPAIR = 2
     SCRAP = 3
     NO_DEFECT = 4
+    REWORK_VERIFIED = 5
 
 
 @dataclass(frozen=True)

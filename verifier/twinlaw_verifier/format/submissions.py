@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 from typing import TypeAlias
 
 from ..refusal import Refusal, require
-from . import fields, hashes
+from . import fields, hashes, stamps
 from .cbor import Value
 from .fields import Basis, Id
 from .records import (
@@ -21,12 +21,14 @@ from .records import (
     taken,
     time,
 )
+from .stamps import Grant, Needs, Stamp
 
 
 @dataclass(frozen=True)
 class Revise:
     revision: str
     plan: Id
+    needs: Needs | None = None
 
 
 @dataclass(frozen=True)
@@ -138,6 +140,8 @@ Action: TypeAlias = (
     | Recall
     | EndRecall
     | Resolve
+    | Stamp
+    | Grant
 )
 
 
@@ -231,7 +235,10 @@ def _action(record: Record, schema: int) -> Action:
         case 2:
             return Lift(take(name))
         case 3:
-            return Dispose(take(name), take(disposition), maybe(prose))
+            dispose = Dispose(take(name), take(disposition), maybe(prose))
+            is_known = schema >= 6 or dispose.verdict is not Disposition.REWORK_VERIFIED
+            require(is_known, f"schema {schema} has no disposition 5")
+            return dispose
         case 4:
             void = Void(take(prose), maybe(entry_ids), maybe(name))
             one = (void.measurements is None) != (void.gauge is None) and void.measurements != ()
@@ -284,5 +291,11 @@ def _action(record: Record, schema: int) -> Action:
             void = Void(take(prose), None, take(name), take(fields.b32), since=take(time))
             before = maybe(time)
             return void if before is None else replace(void, before=before, must_be_seen=True)
+        case 21 if schema >= 6:
+            return Revise(take(name), take(fields.b32), take(stamps.needs))
+        case 22 if schema >= 6:
+            return Stamp(take(stamps.stamp))
+        case 23 if schema >= 6:
+            return Grant(take(stamps.credential))
         case kind:
             raise Refusal(f"schema {schema} has no step of kind {kind}")

@@ -8,9 +8,11 @@ from ..format.patches import Flag, Patch
 from ..format.plans import Plan
 from ..format.receipts import Receipt
 from ..format.runs import Entry
+from ..format.stamps import Stamp
 from .bags import Bags
 from .calls import Calls
 from .effects import Copy, Effects, copies
+from .stamps import Stamps
 from .thinning import Thinning
 from .ties import Ties
 
@@ -30,6 +32,7 @@ class Cursor:
         self.basis: Basis = ()
         self.patches: dict[Id, Entry] = {}
         self.effects = Effects(part)
+        self.stamps = Stamps()
         self.calls = Calls()
         self.ties = Ties(self.patches)
         self.thinning = Thinning(self.patches)
@@ -57,6 +60,7 @@ class Cursor:
 
     def _change_copy(self, copy: Copy, sign: int) -> None:
         self.effects.change(copy, sign)
+        self.stamps.change(copy, sign)
         self.thinning.step_changed(copy.step, sign)
 
     def _change(self, entry: Entry, sign: int) -> None:
@@ -77,6 +81,8 @@ class Cursor:
             content = entry.body.content
             if isinstance(content, Flag) and content.ref is not None:
                 self._flags.change(content.ref, entry.id, sign)
+            elif isinstance(content, Stamp):
+                self.stamps.held.change([content.stamp], sign)
 
     def entries(self) -> list[Entry]:
         """By position."""

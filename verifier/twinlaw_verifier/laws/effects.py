@@ -20,6 +20,7 @@ from ..format.receipts import (
     Revised,
 )
 from ..format.records import Disposition, Fields
+from ..format.stamps import Grant, Stamp
 from ..format.submissions import (
     Clear,
     Dispose,
@@ -57,6 +58,7 @@ class Copy(NamedTuple):
     is_blind: bool = False
     chain_marks: frozenset[Id] = frozenset()
     is_of_a_revocation: bool = False
+    stamps: frozenset[Id] = frozenset()
 
 
 class Blindness(NamedTuple):
@@ -77,7 +79,11 @@ def copies(receipt: Receipt, seen: Collection[Id] = ()) -> list[Copy]:
     passed = zip(receipt.submission.steps, receipt.outcomes, strict=False)
     marks = frozenset(id for id in seen if id.startswith(CHAIN_START))
     revokes = receipt.submission.key.startswith("revocation/")
-    return [Copy(*it, receipt.at, receipt.laws, BLIND in seen, marks, revokes) for it in passed]
+    listed = defaultdict[int, list[Id]](list)
+    for index, id in receipt.stamps:
+        listed[index].append(id)
+    shared = receipt.at, receipt.laws, BLIND in seen, marks, revokes
+    return [Copy(step, it, *shared, frozenset(listed.get(step.index, ()))) for step, it in passed]
 
 
 @dataclass(frozen=True)
@@ -187,7 +193,7 @@ class Effects:
             self.gauges.end_recalls(outcome.recalls, End(copy.at, copy.laws >= 3), sign)
         elif isinstance(action, Resolve):
             self._resolve(step.id, action, outcome, sign)
-        else:
+        elif not isinstance(action, Stamp | Grant):
             assert isinstance(action, Install | Remove) and isinstance(outcome, Moved)
             self._move(
                 copy, action.assembly if isinstance(action, Install) else None, outcome, sign
@@ -245,6 +251,9 @@ class Effects:
     def _hold(self, id: Id) -> tuple[str, str]:
         return min((hold.ref, hold.text) for hold, _, _ in self._holds[id])
 
+    def ref_of_hold(self, id: Id) -> str:
+        return self._hold(id)[0]
+
     def _reopened(self, laws: int) -> dict[Id, tuple[str, str]]:
         """The holds whose lifts are all split."""
         lifted = (id for lift in self._split_lifts for id in self._lifted[lift] if laws >= 3)
@@ -301,6 +310,14 @@ class Effects:
         standing = self.standing_dispositions(finding)
         is_split = laws >= 3 and any(len(self._disposed[id]) > 1 for id in standing)
         return finding not in self.scrapped and (len(set(standing.values())) > 1 or is_split)
+
+    def disposed_findings(self) -> Collection[Id]:
+        return self._dispositions.keys()
+
+    def all_dispositions(self, finding: Id) -> dict[Id, Disposition]:
+        """Standing or not."""
+        copies = self._dispositions.get(finding, Register()).copies
+        return {id: min(copies[id]) for id in copies}
 
     def standing_dispositions(self, finding: Id) -> dict[Id, Disposition]:
         if (register := self._dispositions.get(finding)) is None:

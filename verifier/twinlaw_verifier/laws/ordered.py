@@ -4,10 +4,10 @@ import re
 from collections import deque
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
-from typing import TypeAlias, assert_never
+from typing import NamedTuple, TypeAlias, assert_never
 
 from ..format.fields import Basis, Id
-from ..format.patches import Patch
+from ..format.patches import Flag, Patch
 from ..format.receipts import (
     BLOCKERS_MAX,
     Blocker,
@@ -28,8 +28,9 @@ from ..format.receipts import (
     Voided,
     blocker_order,
 )
-from ..format.records import LIST_ITEMS_MAX, Taken
+from ..format.records import LIST_ITEMS_MAX, Disposition, Taken
 from ..format.runs import Entry
+from ..format.stamps import ForRevision, Grant, Stamp
 from ..format.submissions import (
     Clear,
     Dispose,
@@ -48,10 +49,13 @@ from ..format.submissions import (
     Submission,
     Void,
 )
+from . import needs
 from .cursors import accepted_receipt
 from .effects import NEEDS_ANSWER
 from .gauges import label
+from .needs import Check, Lack, Sitting
 from .registers import Register, reached
+from .stamps import WITHDRAWAL
 from .states import State
 
 Read: TypeAlias = Callable[[str], State]
@@ -69,13 +73,30 @@ def _fail_if_any(reason: Reason, blockers: Collection[Blocker]) -> None:
         raise _Fails(reason, blockers)
 
 
-def judge(step: Step, lane: str, read: Read) -> Outcome | Rejection | None:
-    """The step's rejection, or its outcome in `lane`, or None if it is not written there."""
+class Passed(NamedTuple):
+    outcome: Outcome
+    stamps: frozenset[Id]
+
+
+_Demand: TypeAlias = Callable[[list[Check]], None]
+"""Fails the step unless its lane has the stamps for these checks."""
+
+
+def judge(step: Step, lane: str, read: Read, sitting: Sitting) -> Passed | Rejection | None:
+    """The step's rejection, or what it leaves in `lane`, or None if it is not written there."""
+    stamps = set[Id]()
+
+    def demand(checks: list[Check]) -> None:
+        if isinstance(found := needs.listed(state, sitting, checks), Lack):
+            raise _Fails(*found)
+        stamps.update(found)
+
     try:
         state = read(step.part)
         if step.expect is not None:
             _check_expect(state, step.expect)
-        return _outcome(step, state, lane, read)
+        outcome = _outcome(step, state, lane, read, demand)
+        return None if outcome is None else Passed(outcome, frozenset(stamps))
     except _Fails as fails:
         shown = tuple(fails.blockers[:BLOCKERS_MAX])
         return Rejection(step.index, fails.reason, len(fails.blockers), shown)
@@ -97,30 +118,34 @@ def _check_expect(state: State, expect: Basis) -> None:
     raise _Fails(Reason.CHANGED, [head.id for head in {*state.cursor.basis} - {*expect}])
 
 
-def _outcome(step: Step, state: State, lane: str, read: Read) -> Outcome | None:
+def _outcome(step: Step, state: State, lane: str, read: Read, demand: _Demand) -> Outcome | None:
     action, effects = step.action, state.effects
     match action:
-        case Revise():
+        case Revise(revision, plan, needed):
+            demand(needs.of_revision(state, ForRevision(revision, plan, needed)))
             return Revised(effects.revisions.standing, effects.live_releases())
         case Hold() | LotHold():
             return Held(effects.ended_releases())
         case Lift():
             is_open = partial(effects.is_open_hold, laws=state.laws)
             by_ref = partial(effects.open_holds_with_ref, laws=state.laws)
-            return Lifted(_resolve(action.hold, is_open, by_ref, Reason.NO_SUCH_HOLD))
+            hold = _resolve(action.hold, is_open, by_ref, Reason.NO_SUCH_HOLD)
+            if effects.ref_of_hold(hold).startswith(WITHDRAWAL):
+                demand(needs.of_lifting_a_withdrawal(state))
+            return Lifted(hold)
         case Dispose():
-            return _dispose(action, state)
+            return _dispose(action, state, demand)
         case Void():
             others = [id for id in action.measurements or () if state.evidence.measure(id) is None]
             _fail_if_any(Reason.NO_SUCH_MEASUREMENT, others)
             return Voided()
         case Release():
-            return _release(state, read)
+            return _release(state, read, demand)
         case Install():
             return _moved(state, action.assembly, _install(action, state, read), lane, read)
         case Remove():
             return _moved(state, action.assembly, _remove(action, state, read), lane, read)
-        case Piece() | Clear() | Recall():
+        case Piece() | Clear() | Recall() | Stamp() | Grant():
             return Noted()
         case EndRecall():
             ended = effects.gauges.open_recalls(action.of)
@@ -148,7 +173,7 @@ def _resolve(
     return found[0]
 
 
-def _dispose(action: Dispose, state: State) -> Disposed:
+def _dispose(action: Dispose, state: State, demand: _Demand) -> Disposed:
     def by_ref(ref: str) -> list[Id]:
         flags = state.cursor.flags_with_ref(ref)
         return [id for id in flags if not state.evidence.is_left_to_a_copy(id)]
@@ -156,8 +181,19 @@ def _dispose(action: Dispose, state: State) -> Disposed:
     finding = _resolve(action.finding, state.evidence.is_finding, by_ref, Reason.NO_SUCH_FINDING)
     if finding in state.effects.scrapped:
         raise _Fails(Reason.SCRAPPED, [finding])
+    if action.verdict is Disposition.REWORK_VERIFIED and not _awaits_verifying(finding, state):
+        raise _Fails(Reason.NOTHING_TO_VERIFY, [finding])
+    demand(needs.of_disposition(state, finding, action.verdict))
     ends = state.effects.live_releases() if action.verdict in NEEDS_ANSWER else ()
     return Disposed(finding, tuple(state.effects.standing_dispositions(finding)), ends)
+
+
+def _awaits_verifying(finding: Id, state: State) -> bool:
+    patch = state.cursor.patches[finding].body if finding in state.cursor.patches else None
+    flag = patch.content if isinstance(patch, Patch) else None
+    verdicts = set(state.effects.standing_dispositions(finding).values())
+    is_reworked = bool(verdicts) and verdicts <= {*NEEDS_ANSWER, Disposition.REWORK_VERIFIED}
+    return isinstance(flag, Flag) and flag.characteristic is None and is_reworked
 
 
 def _resolve_end(recall: Id, ended: int | None, state: State) -> EndResolved:
@@ -185,7 +221,7 @@ def _resolve_patches(action: Resolve, state: State) -> Resolved:
     return Resolved(tuple(sorted(doubts)[:LIST_ITEMS_MAX]))
 
 
-def _release(state: State, read: Read) -> Released:
+def _release(state: State, read: Read, demand: _Demand) -> Released:
     effects, evidence = state.effects, state.thin_evidence
     _fail_if_any(Reason.SCRAPPED, effects.scrapped)
     _fail_if_any(Reason.CONTESTED, [id for contest in state.contests for id in contest.sides])
@@ -198,6 +234,7 @@ def _release(state: State, read: Read) -> Released:
         _fail_if_any(Reason.MISMATCHED_FIELD, [it.as_blocker() for it in evidence.mismatched()])
         raise _Fails(Reason.MISSING_MEASUREMENT, unmeasured)
     _fail_if_any(Reason.UNJUDGED_VALUE, evidence.unjudged)
+    demand(needs.of_release(state))
     components = reached(state.part, lambda part: read(part).effects.components)
     _fail_if_any(
         Reason.COMPONENT_NOT_RELEASED,

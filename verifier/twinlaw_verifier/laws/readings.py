@@ -15,6 +15,7 @@ from .demands import texts
 from .evidence import Finding, patches_of
 from .measurements import Measurement
 from .states import Contest, State
+from .trails import shown_stamp
 
 TEXTS_MAX = 100
 
@@ -33,6 +34,7 @@ def reading(state: State) -> bytes:
         {
             **(_added_by_laws_2(state) if state.laws >= 2 else {}),
             **(_added_by_laws_4(state) if state.laws >= 4 else {}),
+            **(_added_by_laws_6(state) if state.laws >= 6 else {}),
             "laws": state.laws,
             "part": state.part,
             "basis": basis_text(heads),
@@ -86,6 +88,18 @@ def _added_by_laws_4(state: State) -> dict[str, object]:
     return {name: value for name, value in added.items() if value}
 
 
+def _added_by_laws_6(state: State) -> dict[str, object]:
+    stamps = state.cursor.stamps
+    shown = [
+        shown_stamp(stamp)
+        | {"steps": sorted(stamps.listed_by[stamp.id])}
+        | ({"withdrawn": True} if stamps.is_withdrawn(stamp) else {})
+        for stamp in sorted(stamps.held, key=lambda stamp: stamp.id)
+        if stamp.id in stamps.listed_by
+    ]
+    return {"stamps": shown} if shown else {}
+
+
 def _contest(contest: Contest) -> dict[str, object]:
     return {name: it for name, it in contest._asdict().items() if name != "entries" or it}
 
@@ -136,7 +150,8 @@ def _revision(state: State, id: Id) -> dict[str, object]:
     if state.laws < 4:
         lines = [replace(line, fields=None, demands=None) for line in lines]
     demands = _shown(state, demands=state.plans[plan].demands)
-    return {"id": id, "revision": name, "plan": plan, "characteristics": lines, **demands}
+    needs = canonical.present({"needs": state.cursor.stamps.needs(id)}) if state.laws >= 6 else {}
+    return {"id": id, "revision": name, "plan": plan, "characteristics": lines, **demands, **needs}
 
 
 def _release(state: State, id: Id) -> dict[str, object]:

@@ -7,13 +7,15 @@ from functools import cache, partial
 
 from ..format.exports import Export
 from ..format.fields import Basis, Id
-from ..format.receipts import NamedLane, Outcome, Receipt, Rejection
+from ..format.receipts import NamedLane, Receipt, Rejection
 from ..format.runs import Run
 from ..format.submissions import Install, Remove, Step
 from ..refusal import Refusal, require, within
 from . import canonical, ordered
 from .cursors import Cursor
 from .effects import copies
+from .needs import Sitting
+from .ordered import Passed
 from .states import State
 
 
@@ -80,6 +82,7 @@ class _Court:
 
     def __init__(self, export: Export) -> None:
         self._export = export
+        self.fleet = export.statement.exporter.fleet
         self._states: dict[str, State] = {}
         self.siblings: dict[tuple[tuple[Id, bytes, Id], str, Basis], _Share] = {}
         self.shares: dict[Id, _Share] = {}
@@ -120,12 +123,12 @@ class _Share:
 
     def checks(self) -> Iterator[tuple[int, Callable[[], None]]]:
         """With their steps' indexes. All are run, since a false one outranks an unchecked one."""
-        for step, outcome, *_ in self.copies:
-            yield step.index, partial(self._check_step, step, outcome)
+        for it in self.copies:
+            yield it.step.index, partial(self._check_step, it.step, Passed(it.outcome, it.stamps))
         if (rejection := self.receipt.rejection) is not None:
             yield rejection.step, partial(self._check_rejection, rejection)
 
-    def _check_step(self, step: Step, recorded: Outcome | Rejection) -> None:
+    def _check_step(self, step: Step, recorded: Passed | Rejection) -> None:
         with within(f"step {step.index}"):
             targets = [step.part]
             if isinstance(step.action, Install | Remove):
@@ -133,7 +136,9 @@ class _Share:
             for named in filter(None, map(self._named.get, targets)):
                 require(named.written, f"it was not written to {named.part!r}")
             read = cache(partial(self._state_before, step.index))
-            judged = ordered.judge(step, self.run.part, read)
+            judged = ordered.judge(
+                step, self.run.part, read, Sitting(self._court.fleet, self.receipt.at)
+            )
             require(judged is not None, "it does not belong in this lane")
             if judged != recorded:
                 raise Refusal(f"the law gives {_describe(judged)}")
@@ -171,6 +176,10 @@ class _Share:
         return sibling
 
 
-def _describe(judged: Outcome | Rejection | None) -> str:
-    kind = "the rejection" if isinstance(judged, Rejection) else "the outcome"
-    return f"{kind} {canonical.dumps(judged).decode()}"
+def _describe(judged: Passed | Rejection | None) -> str:
+    if not isinstance(judged, Passed):
+        return f"the rejection {canonical.dumps(judged).decode()}"
+    stamps = f" with the stamps {canonical.dumps(sorted(judged.stamps)).decode()}"
+    return (
+        f"the outcome {canonical.dumps(judged.outcome).decode()}{stamps if judged.stamps else ''}"
+    )

@@ -4,9 +4,20 @@ from ..format.fields import basis_text
 from ..format.patches import Measure, Patch
 from ..format.receipts import EndResolved, Outcome, Receipt
 from ..format.runs import Entry
+from ..format.stamps import (
+    Credential,
+    ForDisposition,
+    ForRelease,
+    ForRevision,
+    Grant,
+    SignedStamp,
+    Stamp,
+)
 from ..format.submissions import EndRecall, LotHold, Recall, Step, Submission
 from .canonical import dumps, kind, own_fields, present, time
 from .states import State
+
+MEANS = {ForRelease: "release", ForDisposition: "dispose", ForRevision: "revise"}
 
 
 def trail(state: State) -> bytes:
@@ -33,8 +44,33 @@ def _line(part: str, entry: Entry) -> dict[str, object]:
     return present(line)
 
 
+def shown_stamp(stamp: SignedStamp) -> dict[str, object]:
+    return own_fields(stamp.meaning) | {
+        "id": stamp.id,
+        "role": stamp.role,
+        "at": time(stamp.at),
+        "evidence": stamp.evidence,
+        "warrants": _warrants(stamp.credential),
+        "means": MEANS[type(stamp.meaning)],
+    }
+
+
+def _warrants(credential: Credential) -> list[object]:
+    return [
+        {"key": it.key, "person": it.person, "roles": it.roles}
+        | {"from": time(it.start), "until": time(it.until)}
+        for it in credential.warrants
+    ]
+
+
+def _own_fields(record: object) -> dict[str, object]:
+    if isinstance(record, Grant):
+        return {"warrants": _warrants(record.credential)}
+    return {"stamp": shown_stamp(record.stamp)} if isinstance(record, Stamp) else own_fields(record)
+
+
 def _patch(patch: Patch) -> dict[str, object]:
-    shown = own_fields(patch.content)
+    shown = _own_fields(patch.content)
     shown.update(at=time(patch.at), by=patch.by, source=patch.source, fields=patch.fields)
     shown["further_count" if isinstance(patch.content, Measure) else "number"] = (
         patch.number or None
@@ -45,7 +81,7 @@ def _patch(patch: Patch) -> dict[str, object]:
 
 
 def _step(step: Step) -> dict[str, object]:
-    shown = own_fields(step.action)
+    shown = _own_fields(step.action)
     shown.update(id=step.id, index=step.index, kind=kind(step.action), part=step.part)
     if isinstance(step.action, LotHold):
         shown.update(kind="hold")
@@ -76,6 +112,7 @@ def _receipt(receipt: Receipt) -> dict[str, object]:
         "verdict": "accepted",
         "laws": receipt.laws if receipt.laws >= 2 else None,
         "allow_stale": receipt.allow_stale,
+        "stamps": [{"step": step, "stamp": id} for step, id in receipt.stamps] or None,
         "outcomes": list(map(_outcome, receipt.outcomes)),
         "named": [own_fields(lane) | {"basis": basis_text(lane.basis)} for lane in receipt.named],
     }
