@@ -43,6 +43,12 @@ def test_histories_with_recalls_of_lots_and_since_a_time(twinlaw: Twinlaw, seed:
     _agree_after_changes(twinlaw, data, seed)
 
 
+def test_histories_with_stamps(twinlaw: Twinlaw, seed: int) -> None:
+    data = twinlaw.random_export(seed, "stamps")
+    assert twinlaw.agrees_on(data, "whole")
+    _agree_after_changes(twinlaw, data, seed)
+
+
 def test_histories_that_this_verifier_writes(twinlaw: Twinlaw, seed: int) -> None:
     data = Story(Random(seed), Draft((VECTORS / "valid/contested.export").read_bytes())).tell()
     assert twinlaw.agrees_on(data, "whole")
