@@ -2,6 +2,7 @@
 
 use crate::block::{BlockRef, hash};
 use crate::place::{Watched, name_of};
+use crate::uploads::Uploads;
 use crate::{Error, Manifest, Place, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -10,9 +11,6 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use twinlaw_history::Hash;
-
-/// Objects, with their sizes in bytes.
-pub(crate) type Objects = BTreeMap<Hash, u64>;
 
 /// A write goes to every place. A read takes the first that gives the right bytes, and asks last one that has just
 /// failed or that hangs. It is cheap to clone.
@@ -24,7 +22,7 @@ pub struct Archive {
     /// See [`Archive::accepting_loss`].
     pub(crate) accepts_loss: bool,
     is_called_off: Arc<AtomicBool>,
-    written: Option<Arc<Mutex<Objects>>>,
+    pub(crate) uploads: Option<Arc<Mutex<Uploads>>>,
 }
 
 impl Archive {
@@ -35,7 +33,7 @@ impl Archive {
             places: Watched::all(places),
             accepts_loss: false,
             is_called_off: Arc::default(),
-            written: None,
+            uploads: None,
         }
     }
 
@@ -68,31 +66,10 @@ impl Archive {
         if self.is_called_off.load(Relaxed) { Err(Error::CalledOff) } else { Ok(()) }
     }
 
-    /// The same archive, which notes what is put through it.
-    pub(crate) fn noting(&self) -> Archive {
-        Archive { written: Some(Arc::default()), ..self.clone() }
-    }
-
-    pub(crate) fn written(&self) -> Objects {
-        self.written.as_ref().expect("it notes them").lock().clone()
-    }
-
     fn best_first(&self) -> Vec<&Watched> {
         let mut places = Vec::from_iter(self.places.iter().map(|place| &**place));
         places.sort_by_cached_key(|place| place.rank());
         places
-    }
-
-    /// Returns once enough places have the very bytes durably, and have given them back. So writing an object again mends it.
-    pub(crate) fn put(&self, bytes: Bytes) -> Result<Hash> {
-        self.require_wanted()?;
-        let object = hash(&bytes);
-        let put = |place: &Arc<Watched>| {
-            place.get(object).and_then(|_| place.settle(&name_of(object))).or_else(|_| place.put(object, &bytes))
-        };
-        self.require_enough(self.places.iter().map(put))?;
-        self.written.iter().for_each(|written| _ = written.lock().insert(object, bytes.len() as u64));
-        Ok(object)
     }
 
     /// Goes through one outcome for each place, and fails if too many have. Otherwise it returns the failures.

@@ -1,15 +1,17 @@
 //! An object is blocks, end to end. A block is what is fetched, checked and cached at once.
 
 use crate::original::Pattern;
+use crate::page::PlainPage;
+use crate::shift::{self, ShiftHead};
 use crate::table::Node;
 use crate::volume::Packs;
 use crate::{Archive, Error, Page, Result};
 use sha2::{Digest, Sha256};
 use twinlaw_history::cbor::{Reader, Writer};
-use twinlaw_history::{FleetId, Hash, cbor_struct, compact, limits};
+use twinlaw_history::{FleetId, Frame, Hash, cbor_struct, compact, limits};
 
 /// No block is larger before compression. It leaves room for the largest pack behind a block's worth of others.
-const RAW_BYTES_MAX: usize = 2 * limits::PACK_BYTES;
+pub(crate) const RAW_BYTES_MAX: usize = 2 * limits::PACK_BYTES;
 
 /// Plain SHA-256, so that `sha256sum` gives an object's name.
 pub(crate) fn hash(bytes: &[u8]) -> Hash {
@@ -32,12 +34,21 @@ impl BlockRef {
     }
 }
 
+/// How many of these blocks it takes to reach a size.
+pub(crate) fn count_within<'a>(blocks: impl Iterator<Item = &'a BlockRef>, size_bytes: u64) -> usize {
+    let sums = blocks.scan(0, |sum, block| Some(std::mem::replace(sum, *sum + u64::from(block.size_bytes))));
+    sums.take_while(|before| *before < size_bytes).count()
+}
+
 /// A block's first byte. A new encoding takes a new one, since what is archived is never written again.
 pub(crate) mod kind {
     pub const LEAF: u8 = b'l';
     pub const INDEX: u8 = b'i';
     pub const PAGE: u8 = b'b';
     pub const PACKS: u8 = b'v';
+    pub const PLAIN_PAGE: u8 = b'p';
+    pub const SHIFT: u8 = b's';
+    pub const HEAD: u8 = b'h';
     pub const MANIFEST: u8 = b'm';
 }
 
@@ -65,6 +76,10 @@ pub(crate) enum Block {
     Node(Node),
     Page(Page),
     Packs(Packs),
+    PlainPage(PlainPage),
+    Head(Box<ShiftHead>),
+    /// It has no kind, and only its pack's head can expand it.
+    Frame(Box<Frame>),
 }
 
 impl Block {
@@ -73,6 +88,9 @@ impl Block {
             Some((&kind @ (kind::LEAF | kind::INDEX), body)) => Block::Node(Node::parse(kind == kind::LEAF, body)?),
             Some((&kind::PAGE, body)) => Block::Page(Page::parse(body, fleet)?),
             Some((&kind::PACKS, body)) => Block::Packs(Packs::parse(body)?),
+            Some((&kind::PLAIN_PAGE, body)) => Block::PlainPage(PlainPage::parse(body)?),
+            Some((&kind::SHIFT, body)) => Block::Packs(Packs(vec![shift::pack_in(body)?])),
+            Some((&kind::HEAD, body)) => Block::Head(ShiftHead::parse(body, fleet)?.into()),
             _ => return Err(unexpected()),
         })
     }
@@ -80,7 +98,9 @@ impl Block {
     /// The bytes that this build would write for what a block holds.
     pub fn encoded_anew(bytes: &[u8], fleet: FleetId) -> Result<Vec<u8>> {
         match bytes.split_first().ok_or_else(unexpected)? {
-            (&kind::PAGE, body) => Page::block(&Page::parse(body, fleet)?.0, fleet),
+            (&kind::PAGE, body) => Page::block(&Vec::from_iter(&*Page::parse(body, fleet)?.0), fleet),
+            (&kind::PLAIN_PAGE, body) => PlainPage::parse(body)?.encoded_anew(),
+            (&kind::SHIFT, _) => Ok(bytes.to_vec()),
             (&kind, body) => Ok(squeezed(kind, &expanded(body)?)),
         }
     }
@@ -91,6 +111,9 @@ impl Block {
             Block::Node(node) => node.size_bytes(),
             Block::Page(page) => page.size_bytes(),
             Block::Packs(packs) => packs.size_bytes(),
+            Block::PlainPage(page) => page.size_bytes(),
+            Block::Head(shift) => size_of::<ShiftHead>() + shift.head.size_bytes(),
+            Block::Frame(frame) => frame.size_bytes(),
         };
         2 * size_of::<Block>() + own_bytes
     }
@@ -101,6 +124,18 @@ impl Block {
 
     pub fn page(&self) -> Result<Page> {
         if let Block::Page(page) = self { Ok(page.clone()) } else { Err(unexpected()) }
+    }
+
+    pub fn plain_page(&self) -> Result<&PlainPage> {
+        if let Block::PlainPage(page) = self { Ok(page) } else { Err(unexpected()) }
+    }
+
+    pub fn shift_head(&self) -> Result<&ShiftHead> {
+        if let Block::Head(head) = self { Ok(head) } else { Err(unexpected()) }
+    }
+
+    pub fn frame(&self) -> Result<&Frame> {
+        if let Block::Frame(frame) = self { Ok(frame) } else { Err(unexpected()) }
     }
 
     pub fn packs(&self) -> Result<&Packs> {

@@ -5,7 +5,8 @@
 
 use crate::block::{Block, BlockRef, hash, kind};
 use crate::cold::{self, ColdBlock, Use};
-use crate::{Archive, Cache, Cold, MaybeCold, OrderKeys, Page, Result, noting};
+use crate::lane_row::PageRow;
+use crate::{Archive, Cache, Cold, Error, ItemAt, MaybeCold, OrderKeys, Page, Proofs, Result, gather, noting};
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -116,8 +117,24 @@ pub struct Blocks {
     pub order_keys: OrderKeys,
 }
 
-fn lane_key(page: &BlockRef, part: &str) -> Hash {
-    hash(&[&page.hash.0, part.as_bytes()].concat())
+/// How a lane is being read.
+#[derive(Clone, Copy)]
+pub(crate) struct LaneRead {
+    pub proofs: Proofs,
+    /// Such a lane takes only its own runs from a compact page. All its pages together would fit in no cache, so each pass over
+    /// the lane would decode them again.
+    pub is_long: bool,
+}
+
+/// Names something that is decoded from a block.
+fn lane_key(block: &BlockRef, which: &[u8]) -> Hash {
+    hash(&[&block.hash.0, which].concat())
+}
+
+/// Rival eras may have equal blocks at equal places, but only a shift's head says whose runs its frame has.
+fn picked_key(row: &PageRow, last: ItemAt, proofs: Proofs) -> Hash {
+    let block = row.blocks().last().expect("a row has a block");
+    lane_key(&block.0, &[&last.key()[..], &[proofs as u8]].concat())
 }
 
 impl Blocks {
@@ -150,22 +167,53 @@ impl Blocks {
     }
 
     pub(crate) fn get(&self, named: &BlockRef, used: Use) -> Result<Arc<Held>> {
-        cold::list(ColdBlock(*named, used));
-        let cache = &self.decoded[used as usize];
-        if let Some(held) = cache.get(named.hash) {
-            cold::pin(|pins| self.add_pin(pins, named.hash, &held.bytes));
-            return Ok(held);
-        }
-        let bytes = self.bytes(ColdBlock(*named, used))?;
-        let block = Block::parse(&bytes, self.fleet)?;
-        let size_bytes = block.size_bytes() + bytes.len();
-        Ok(cache.put(named.hash, Arc::new(Held { block, bytes, size_bytes }), size_bytes))
+        self.decode(ColdBlock(*named, used), named.hash, |bytes| Block::parse(bytes, self.fleet))
     }
 
-    /// A page with at least this part's runs. A lane that `is_long` takes only its own runs from a page. All its pages together
-    /// would fit in no cache, so each pass over the lane would decode them again.
-    pub(crate) fn page(&self, named: &BlockRef, part: &str, is_long: bool) -> Result<Page> {
-        let key = lane_key(named, part);
+    /// The result is cached under `key`.
+    fn decode(&self, named: ColdBlock, key: Hash, parse: impl FnOnce(&[u8]) -> Result<Block>) -> Result<Arc<Held>> {
+        cold::list(named);
+        let cache = &self.decoded[named.1 as usize];
+        if let Some(held) = cache.get(key) {
+            cold::pin(|pins| self.add_pin(pins, named.hash(), &held.bytes));
+            return Ok(held);
+        }
+        let bytes = self.bytes(named)?;
+        let block = parse(&bytes)?;
+        let size_bytes = block.size_bytes() + bytes.len();
+        Ok(cache.put(key, Arc::new(Held { block, bytes, size_bytes }), size_bytes))
+    }
+
+    /// A shift's head, and its frame that has this item. If both are cold, the error names both.
+    pub(crate) fn frame(&self, head: &BlockRef, frame: &BlockRef, item: u32) -> Result<[Arc<Held>; 2]> {
+        let stored = ColdBlock(*frame, Use::Other);
+        let shift = match self.get(head, Use::Other) {
+            Err(cold @ Error::Cold(_)) => {
+                return Err(gather([Err(cold), self.touch(stored)]).expect_err("one of them is an error"));
+            }
+            shift => shift?,
+        };
+        // Equal bytes may be another frame elsewhere.
+        let key = lane_key(head, &frame.offset.to_be_bytes());
+        let frame =
+            self.decode(stored, key, |bytes| Ok(Block::Frame(shift.shift_head()?.frame(item, bytes)?.into())))?;
+        Ok([shift, frame])
+    }
+
+    /// At least the runs that a row of this part's lane stands for. The last of them is at `last`.
+    pub(crate) fn runs(&self, (last, row): (ItemAt, &PageRow), part: &str, read: LaneRead) -> Result<Page> {
+        let Some(pick) = &row.pick else { return self.compact_page(&row.page, part, read.is_long) };
+        let key = |proofs| picked_key(row, last, proofs);
+        if let Some(page) = self.lanes.get(key(read.proofs)).filter(|_| !cold::is_watched()) {
+            return Ok(Page::clone(&page));
+        }
+        let page = row.picked(pick, last, self, read.proofs)?;
+        self.lanes.put(key(read.proofs), Arc::new(page.clone()), ENTRY_BYTES + page.size_bytes());
+        Ok(page)
+    }
+
+    fn compact_page(&self, named: &BlockRef, part: &str, is_long: bool) -> Result<Page> {
+        let key = lane_key(named, part.as_bytes());
         if let Some(page) = self.lanes.get(key) {
             return Ok(Page::clone(&page));
         }
@@ -179,8 +227,14 @@ impl Blocks {
         Ok(page)
     }
 
-    pub(crate) fn touch_lane(&self, page: &BlockRef, part: &str) -> Result<()> {
-        self.lanes.get(lane_key(page, part)).map_or_else(|| self.touch(ColdBlock(*page, Use::Other)), |_| Ok(()))
+    /// Cold unless [`Blocks::runs`] can give these without their proofs.
+    pub(crate) fn touch_runs(&self, (last, row): (ItemAt, &PageRow), part: &str) -> Result<()> {
+        let key = match row.pick {
+            Some(_) => picked_key(row, last, Proofs::Without),
+            None => lane_key(&row.page, part.as_bytes()),
+        };
+        let is_decoded = self.lanes.get(key).is_some();
+        gather(row.blocks().filter(|_| !is_decoded).map(|block| self.touch(block))).map(drop)
     }
 
     /// Cold unless the block is at hand.

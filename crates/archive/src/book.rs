@@ -1,4 +1,5 @@
 //! A book: an era's runs with their proofs, sorted by part, so that a lane takes a few reads and not one for each tick.
+//! Before format 3 its pages are *compact*, as here. Later ones are [plain](crate::page).
 
 use crate::block::{kind, squeezed};
 use crate::{Error, ItemAt, PackAt, Result};
@@ -13,26 +14,31 @@ use twinlaw_history::{FleetId, Invalid, Proof, Run, SealNumber, Tip, WriterId, c
 pub struct BookRun {
     pub at: ItemAt,
     pub run: Run,
-    /// An adopted run has the one that it came with, if any.
+    /// An adopted run has the one that it came with, if any. A read [without proofs](crate::Proofs) may leave it out.
     pub proof: Option<Box<Proof>>,
-    /// The seal of its pack, if that is not the one in its proof.
-    pub(crate) adopter: Option<(WriterId, Tip)>,
+    /// The seal of its pack. A compact page has it only if that is not the one in the proof.
+    pub(crate) holder: Option<(WriterId, Tip)>,
 }
 
 impl BookRun {
     /// As [`BookRun::holder`], with no hashing.
     pub fn holders_number(&self) -> (WriterId, SealNumber) {
         let own = || self.proof.as_ref().map(|proof| (proof.seal.writer, proof.seal.number));
-        self.adopter
+        self.holder
             .map(|(writer, tip)| (writer, tip.number))
             .or_else(own)
             .expect("a page has only runs of sealed packs")
     }
 
+    /// About how much memory it holds. A run's header is also kept decoded.
+    pub(crate) fn size_bytes(&self) -> usize {
+        size_of::<BookRun>() + self.run.header_bytes().len() + raw_bytes(self)
+    }
+
     /// The seal of the pack that it is in.
     pub fn holder(&self) -> (WriterId, Tip) {
         let own = || self.proof.as_ref().map(|proof| (proof.seal.writer, proof.seal.tip()));
-        self.adopter.or_else(own).expect("a page has only runs of sealed packs")
+        self.holder.or_else(own).expect("a page has only runs of sealed packs")
     }
 }
 
@@ -61,7 +67,7 @@ impl Margin {
         let facts = self.packs.get(index).zip(self.items.get(index)).zip(self.adopters.get(index));
         let ((&index, &item), &adopter) =
             facts.filter(|(_, it)| proof.is_some() || it.is_some()).ok_or_else(unplaced)?;
-        Ok(BookRun { at: ItemAt { pack: PackAt { era: self.era, index }, item }, run, proof, adopter })
+        Ok(BookRun { at: ItemAt { pack: PackAt { era: self.era, index }, item }, run, proof, holder: adopter })
     }
 }
 
@@ -81,18 +87,18 @@ impl Page {
     }
 
     /// A block with some of one era's runs. It has been decoded again, since a plant may drop its packs on its strength.
-    pub(crate) fn block(runs: &[BookRun], fleet: FleetId) -> Result<Vec<u8>> {
+    pub(crate) fn block(runs: &[&BookRun], fleet: FleetId) -> Result<Vec<u8>> {
         let proven: Vec<Proven> = runs.iter().map(|it| (it.run.clone(), it.proof.clone())).collect();
         let compact::Body { bytes: body, writers, .. } = compact::encode(&proven);
         let (packs, items) = runs.iter().map(|it| (it.at.pack.index, it.at.item)).unzip();
-        let adopters = runs.iter().map(|it| it.adopter).collect();
+        let adopters = runs.iter().map(|it| it.holder).collect();
         let margin = Margin { era: runs[0].at.pack.era, writers, packs, items, adopters };
         let mut bytes = squeezed(kind::PAGE, &margin.to_cbor());
         bytes.extend(body);
         fn facts(it: &BookRun) -> impl PartialEq {
-            (it.at, it.run.last(), &it.proof, it.adopter)
+            (it.at, it.run.last(), &it.proof, it.holder)
         }
-        let is_same = Page::parse(&bytes[1..], fleet)?.0.iter().map(facts).eq(runs.iter().map(facts));
+        let is_same = Page::parse(&bytes[1..], fleet)?.0.iter().map(facts).eq(runs.iter().copied().map(facts));
         if is_same { Ok(bytes) } else { Err(Error::NotAnEra("its runs do not read back from their page")) }
     }
 
@@ -121,8 +127,7 @@ impl Page {
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
-        // A run's header is also kept decoded.
-        self.0.iter().map(|it| size_of::<BookRun>() + it.run.header_bytes().len() + raw_bytes(it)).sum()
+        self.0.iter().map(BookRun::size_bytes).sum()
     }
 }
 

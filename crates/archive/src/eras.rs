@@ -1,14 +1,16 @@
 //! Looking things up in an era and all before it. No call waits for a place: each gives [`Cold`](crate::Cold) instead.
 
 use crate::block::BlockRef;
+use crate::blocks::LaneRead;
 use crate::cold::{self, ColdBlock, Use};
+use crate::lane_row::PageRow;
 use crate::manifest::Span;
 use crate::memo::{Found, Memo};
 use crate::names::{Name, Serials};
-use crate::rows::{self, EraRow, ORDER_KEY_BYTES, PageRow, key, lane_key, topic};
+use crate::rows::{self, EraRow, ORDER_KEY_BYTES, key, lane_key, topic};
 use crate::table::Table;
 use crate::terms::{self, ANY_PART, Term, TermKind};
-use crate::{Blocks, BookRun, Chain, Error, Heads, ItemAt, Manifest, PackAt, Page, Result, gather};
+use crate::{Blocks, BookRun, Chain, Error, Heads, ItemAt, Manifest, PackAt, Page, Proofs, Result, gather};
 use bytes::Bytes;
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -174,16 +176,17 @@ impl Eras {
             .transpose()
     }
 
-    /// At least those runs of a lane that have an entry at one of these heights.
+    /// At least those runs of a lane that have an entry at one of these heights. They may lack their proofs.
     pub fn lane<'a>(&self, part: &'a str, heights: RangeInclusive<Height>) -> Result<OldLane<'a>> {
         let is_above = heights.start().0 > 0 && self.heads(part)?.is_none_or(|heads| heads.top() < *heights.start());
         let all = if is_above { None } else { self.page_rows(part)? };
-        let rows = all.iter().flat_map(|all| &all.value).map(|(_, row)| row);
-        let rows = Vec::from_iter(rows.filter(|row| row.highest >= *heights.start() && row.lowest <= *heights.end()));
-        let is_long = rows.len() > self.blocks.short_lane_pages;
+        let rows = all.iter().flat_map(|all| &all.value).map(|(last, row)| (*last, row));
+        let rows = rows.filter(|(_, row)| row.highest >= *heights.start() && row.lowest <= *heights.end());
+        let rows = Vec::from_iter(rows);
+        let read = LaneRead { proofs: Proofs::Without, is_long: rows.len() > self.blocks.short_lane_pages };
         // A hold must learn at once that such a lane is cold, and not after the pages at hand have been decoded.
-        gather(rows.iter().filter(|_| is_long).map(|row| self.blocks.touch_lane(&row.page, part)))?;
-        let pages = rows.iter().map(|row| self.blocks.page(&row.page, part, is_long));
+        gather(rows.iter().filter(|_| read.is_long).map(|row| self.blocks.touch_runs(*row, part)))?;
+        let pages = rows.iter().map(|row| self.blocks.runs(*row, part, read));
         Ok(OldLane { part, pages: gather(pages)? })
     }
 
@@ -199,11 +202,11 @@ impl Eras {
         Ok(found?.value.has(&name))
     }
 
-    /// The pages of a lane, each with the plans that the lane cites there. It reads none of them.
+    /// The blocks that have a lane, each with the plans that the lane cites there. It reads none of them.
     pub fn pages(&self, part: &str) -> Result<Vec<(ColdBlock, Vec<PlanId>)>> {
         let all = self.page_rows(part)?;
         let rows = all.iter().flat_map(|all| &all.value);
-        Ok(rows.map(|(_, row)| (ColdBlock(row.page, Use::Other), row.plans.clone())).collect())
+        Ok(rows.flat_map(|(_, row)| row.blocks().map(|block| (block, row.plans.clone()))).collect())
     }
 
     /// The first `limit` parts from the name `from` on that have one of these terms. It may leave out those that got it
@@ -236,12 +239,13 @@ impl Eras {
     }
 
     /// The page that has this run of a part, if it is one.
-    pub fn page(&self, part: &str, at: ItemAt) -> Result<Option<Page>> {
+    pub fn page(&self, part: &str, at: ItemAt, proofs: Proofs) -> Result<Option<Page>> {
+        let runs = |last, row: &PageRow| self.blocks.runs((last, row), part, LaneRead { proofs, is_long: false });
         if let Some(Found { value: rows, .. }) = self.memos.pages.get(part.as_bytes()).as_deref() {
             let row = rows.get(rows.partition_point(|(last, _)| *last < at));
-            return row.map(|(_, row)| self.blocks.page(&row.page, part, false)).transpose();
+            return row.map(|(last, row)| runs(*last, row)).transpose();
         }
-        let read = |_: &[u8], row: &[u8]| self.blocks.page(&PageRow::from_cbor(row)?.page, part, false);
+        let read = |rest: &[u8], row: &[u8]| runs(ItemAt::ending(rest)?, &PageRow::from_cbor(row)?);
         self.directory_of(at.pack.era)?.first((&lane_key(part), &at.key()), read)
     }
 
@@ -292,6 +296,12 @@ impl Eras {
     /// How many packs one of the eras has.
     pub fn packs_in(&self, era: u32) -> Result<u32> {
         Ok(self.era(era)?.packs)
+    }
+
+    /// The blocks of an era's volume, in their order.
+    pub(crate) fn volume(&self, era: u32) -> Result<Vec<BlockRef>> {
+        let block = |_: &[u8], row: &[u8]| Ok(<(u32, BlockRef)>::from_cbor(row)?.1);
+        self.table(&self.era(era)?.side_table).all((&[topic::VOLUME], &[]), &block)
     }
 
     pub fn pack(&self, at: PackAt) -> Result<Bytes> {
@@ -399,7 +409,9 @@ mod tests {
         let objects = Default::default();
         let manifest = Manifest::new(
             Content { fleet, era: 1, previous: None, shape, spans, merging: Vec::new(), standing, objects },
-            Some(Vec::new()),
+            crate::Format::Second,
+            Vec::new(),
+            Vec::new(),
         );
         let blocks = Arc::new(Blocks::new(fleet, 32 << 20, 0));
         let eras = Eras::new(manifest, blocks.clone());

@@ -24,6 +24,9 @@ pub enum Error {
     Format(String),
     #[error("these packs cannot be an era: {0}")]
     NotAnEra(&'static str),
+    /// See [`EraWriter::expecting`](crate::EraWriter::expecting).
+    #[error("these packs give other objects than the era has")]
+    Differs,
 }
 
 impl Error {

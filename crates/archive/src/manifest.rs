@@ -1,16 +1,30 @@
 //! A manifest: the one object from which an era and all before it are found and checked.
 
-use crate::archive::Objects;
 use crate::block::{self, BlockRef, kind};
+use crate::uploads::Objects;
 use crate::{Chain, Error, Result};
 use bytes::Bytes;
 use std::sync::Arc;
 use twinlaw_history::cbor::{Codec, Reader};
-use twinlaw_history::{Decree, Enrolment, FleetId, Hash, Nonce, PhotoId, Tip, WriterId, cbor_struct};
+use twinlaw_history::{Decree, Enrolment, FleetId, Formats, Hash, Nonce, PhotoId, Tip, WriterId, cbor_struct};
 
-/// It has no list of adopted orders.
-const FIRST_FORMAT: u64 = 1;
-const FORMAT: u64 = 2;
+/// How an era is laid out. Every build reads each earlier format, and one line of eras may have them all.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Format {
+    /// The manifest has no list of adopted orders.
+    First = 1,
+    /// The book has a copy of every run.
+    Second = 2,
+    /// Shifts are read from the volume, and other runs from plain pages.
+    Third = 3,
+}
+
+impl Format {
+    /// The latest that a fleet may write.
+    pub fn allowed_by(formats: Formats) -> Format {
+        if formats.is_finalised() { Format::Third } else { Format::Second }
+    }
+}
 
 /// The sizes at which blocks and objects end. An era's manifest has them, so that any plant can write that era again.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -26,6 +40,22 @@ cbor_struct!(Shape { node_bytes, page_bytes, volume_block_bytes, object_bytes })
 impl Default for Shape {
     fn default() -> Shape {
         Shape { node_bytes: 32 << 10, page_bytes: 64 << 10, volume_block_bytes: 128 << 10, object_bytes: 16 << 20 }
+    }
+}
+
+impl Shape {
+    /// Format 3 has smaller blocks, since a plant fetches and expands one for each lane that it judges. Larger ones would
+    /// compress it little better.
+    pub(crate) fn for_format(self, format: Format) -> Shape {
+        match format {
+            Format::First | Format::Second => self,
+            Format::Third => Shape {
+                node_bytes: self.node_bytes.min(8 << 10),
+                page_bytes: self.page_bytes.min(16 << 10),
+                object_bytes: self.object_bytes.min(4 << 20),
+                ..self
+            },
+        }
     }
 }
 
@@ -79,16 +109,22 @@ cbor_struct!(Content { fleet, era, previous, shape, spans, merging, standing, ob
 pub struct Manifest {
     id: Hash,
     bytes: Bytes,
+    format: Format,
     pub(crate) content: Arc<Content>,
     /// The nonces of the orders that have been adopted in any era so far, ascending. None in the first format.
     pub(crate) adopted: Option<Arc<Vec<Nonce>>>,
+    photos: Arc<Vec<PhotoId>>,
 }
 
 impl Manifest {
-    pub(crate) fn new(content: Content, adopted: Option<Vec<Nonce>>) -> Manifest {
-        let head = adopted.as_ref().map_or(FIRST_FORMAT.to_cbor(), |it| [FORMAT.to_cbor(), it.to_cbor()].concat());
-        let bytes = Bytes::from(block::squeezed(kind::MANIFEST, &[head, content.to_cbor()].concat()));
-        Manifest { id: block::hash(&bytes), bytes, content: Arc::new(content), adopted: adopted.map(Arc::new) }
+    /// It leaves out a list that its format lacks.
+    pub(crate) fn new(content: Content, format: Format, adopted: Vec<Nonce>, photos: Vec<PhotoId>) -> Manifest {
+        let lists = [adopted.to_cbor(), photos.to_cbor()];
+        let raw = [(format as u64).to_cbor(), lists[..format as usize - 1].concat(), content.to_cbor()].concat();
+        let bytes = Bytes::from(block::squeezed(kind::MANIFEST, &raw));
+        let adopted = (format > Format::First).then(|| adopted.into());
+        let photos = Arc::new(if format >= Format::Third { photos } else { Vec::new() });
+        Manifest { id: block::hash(&bytes), bytes, format, content: Arc::new(content), adopted, photos }
     }
 
     /// Nothing here shows that it is true. That takes the word of plants for its [id](Manifest::id).
@@ -97,12 +133,26 @@ impl Manifest {
             bytes.strip_prefix(&[kind::MANIFEST]).ok_or_else(|| Error::Format("this is no manifest".to_owned()))?;
         let raw = block::expanded(body)?;
         let mut r = Reader::new(&raw);
-        let adopted = match r.uint()? {
-            FIRST_FORMAT => None,
-            FORMAT => Some(Arc::new(Vec::decode(&mut r)?)),
-            format => return Err(Error::Format(format!("its format is {format}, and not {FIRST_FORMAT} or {FORMAT}"))),
+        let format = match r.uint()? {
+            1 => Format::First,
+            2 => Format::Second,
+            3 => Format::Third,
+            format => return Err(Error::Format(format!("its format is {format}, and not 1 to 3"))),
         };
-        Ok(Manifest { id: block::hash(&bytes), content: Content::from_cbor(r.rest())?.into(), bytes, adopted })
+        let adopted = (format > Format::First).then(|| Vec::decode(&mut r)).transpose()?.map(Arc::new);
+        let photos = (format >= Format::Third).then(|| Vec::decode(&mut r)).transpose()?.unwrap_or_default().into();
+        let content = Content::from_cbor(r.rest())?.into();
+        Ok(Manifest { id: block::hash(&bytes), bytes, format, content, adopted, photos })
+    }
+
+    /// The photos that its era says the archive has outside all eras, ascending.
+    pub fn photos(&self) -> &[PhotoId] {
+        &self.photos
+    }
+
+    /// That of its own era.
+    pub fn format(&self) -> Format {
+        self.format
     }
 
     pub fn id(&self) -> Hash {

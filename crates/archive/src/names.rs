@@ -130,14 +130,20 @@ impl Manifest {
     /// For measuring, since a billion real parts would take days to write. It gives the same era, whose oldest name set also
     /// claims some serials from each of these names on. That era reads as this one does, but nobody would attest it.
     pub fn claiming(&self, archive: &Archive, names: impl Iterator<Item = (String, u32)>) -> Result<Manifest> {
-        let (archive, mut content) = (&archive.noting(), (*self.content).clone());
+        let (archive, mut content) = (&archive.noting(None), (*self.content).clone());
         let writer = || TableWriter::new(archive, self.shape(), Vec::new());
         let claimed = writer().write(rows_from(names.map(|(first, count)| (Name::of(&first), count))))?;
         content.spans[0].names =
             table::merge(writer(), [content.spans[0].names, claimed].into_iter(), union, u64::MAX)?.0;
-        content.objects.extend(archive.written());
-        let manifest = Manifest::new(content, self.adopted.as_deref().cloned());
-        archive.put(manifest.bytes().clone()).map(|_| manifest)
+        content.objects.extend(archive.written()?);
+        let manifest = Manifest::new(
+            content,
+            self.format(),
+            self.adopted.as_deref().cloned().unwrap_or_default(),
+            self.photos().to_vec(),
+        );
+        archive.put(manifest.bytes().clone())?;
+        archive.written().map(|_| manifest)
     }
 }
 

@@ -6,8 +6,9 @@
 
 use crate::block::{Block, BlockRef, hash};
 use crate::cold::{ColdBlock, Use};
+use crate::lane_row::{PageRow, Pick};
 use crate::manifest::Span;
-use crate::rows::{PageRow, key, topic};
+use crate::rows::{key, topic};
 use crate::{Archive, Blocks, Eras, Manifest, Result, gather};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -77,13 +78,13 @@ impl Original {
     }
 
     pub fn volume(&self) -> Result<Pattern> {
-        let (root, block) = (self.side_table()?, |_: &[u8], row: &[u8]| Ok(<(u32, BlockRef)>::from_cbor(row)?.1));
-        Ok(self.pattern(self.warm(|| self.eras.table(&root).all((&[topic::VOLUME], &[]), &block))?, 0))
+        Ok(self.pattern(self.warm(|| self.eras.volume(self.eras.manifest().era()))?, 0))
     }
 
     pub fn book(&self) -> Result<Pattern> {
         // The other rows of a lane have its heads.
-        let page = |_: &[u8], row: &[u8]| Ok(PageRow::from_cbor(row).ok().map(|row| row.page));
+        let is_paged = |row: &PageRow| !matches!(row.pick, Some(Pick::InShift { .. }));
+        let page = |_: &[u8], row: &[u8]| Ok(PageRow::from_cbor(row).ok().filter(is_paged).map(|row| row.page));
         let directory = self.eras.directory_of(self.eras.manifest().era())?;
         let mut pages =
             Vec::from_iter(self.warm(|| directory.all((&[topic::LANE], &[]), &page))?.into_iter().flatten());

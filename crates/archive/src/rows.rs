@@ -3,7 +3,7 @@
 use crate::block::BlockRef;
 use crate::{Error, Result};
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Hash, Height, PlanId, Position, cbor_struct};
+use twinlaw_history::{Hash, Height, Position, cbor_struct};
 
 /// How many heads of a lane a directory keeps.
 const HEADS_MAX: usize = 4;
@@ -25,7 +25,7 @@ pub(crate) mod topic {
 }
 
 /// Ends a part's name in a key. No UTF-8 has it.
-const END_OF_NAME: u8 = 0xff;
+pub(crate) const END_OF_NAME: u8 = 0xff;
 /// How much of an order's key id is in a key. Whoever finds such a row checks the key in its run.
 pub(crate) const ORDER_KEY_BYTES: usize = 6;
 
@@ -92,6 +92,10 @@ impl Heads {
         Heads::among(Vec::from_cbor(value)?).ok_or_else(|| Error::Format("a lane has no head".to_owned()))
     }
 
+    pub(crate) fn to_cbor(&self) -> Vec<u8> {
+        self.0.to_cbor()
+    }
+
     pub fn ends(&self) -> &[Position] {
         &self.0
     }
@@ -100,17 +104,6 @@ impl Heads {
         self.0[self.0.len() - 1].height
     }
 }
-
-/// One page with some of a lane.
-pub(crate) struct PageRow {
-    /// The heights of the lane's entries in it lie between these.
-    pub lowest: Height,
-    pub highest: Height,
-    pub page: BlockRef,
-    /// Those that the lane's runs in it cite, so that they can be fetched with it.
-    pub plans: Vec<PlanId>,
-}
-cbor_struct!(PageRow { lowest, highest, page, plans });
 
 pub(crate) struct EraRow {
     pub side_table: BlockRef,

@@ -1,6 +1,5 @@
 //! What parts are found by. A directory lists the parts under each term, and so does a node's catalogue of its log.
 
-use crate::BookRun;
 use crate::rows::{key, topic};
 use foldhash::{HashMap, HashSet};
 use sha2::{Digest, Sha256};
@@ -214,35 +213,4 @@ impl<'a> Stated<'a> {
 
 pub(crate) fn prefix(term: Term) -> Vec<u8> {
     key(topic::TERM, &[&term.to_be_bytes()])
-}
-
-/// The terms of one era's lanes.
-pub(crate) struct Terms {
-    parts: Vec<String>,
-    /// Each with the index of a part that has it. They ascend.
-    pairs: Vec<(Term, usize)>,
-}
-
-impl Terms {
-    /// The lanes ascend by part.
-    pub fn of<'a>(lanes: impl Iterator<Item = &'a [BookRun]>, indexing: Indexing<'_>) -> Terms {
-        let (mut parts, mut pairs) = (Vec::new(), Vec::new());
-        let (mut names, mut hashed, mut writers) = (HashSet::default(), HashMap::default(), HashMap::default());
-        for lane in lanes {
-            lane.iter().for_each(|it| note_terms(it.run.entry_bytes(), indexing, &mut names));
-            let named = names.drain().map(|it| *hashed.entry(it).or_insert_with_key(|(kind, name)| kind.term(name)));
-            let written = lane.iter().map(|it| it.run.writer());
-            let written = written.map(|it| *writers.entry(it).or_insert_with(|| TermKind::Writer.term(it.0)));
-            pairs.extend(named.chain(written).chain([ANY_PART]).map(|term| (term, parts.len())));
-            parts.push(lane[0].run.part().to_owned());
-        }
-        pairs.sort_unstable();
-        pairs.dedup();
-        Terms { parts, pairs }
-    }
-
-    /// They sort after all other rows of a directory.
-    pub fn rows(&self) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
-        self.pairs.iter().map(|(term, part)| ([&prefix(*term), self.parts[*part].as_bytes()].concat(), Vec::new()))
-    }
 }

@@ -1,15 +1,13 @@
 //! A volume: an era's packs as they travel, in a causal order. All else in the archive can be made again from volumes.
 
-use crate::block::{self, Block, kind};
-use crate::{Archive, Blocks, Eras, Manifest, PackAt, Result, gather};
+use crate::block::{self, Block, BlockRef, kind};
+use crate::{Archive, Blocks, Eras, Manifest, Result};
 use bytes::Bytes;
 use std::sync::Arc;
 use twinlaw_history::Hash;
 
 /// About this much of a volume is asked for at once.
-const AHEAD_BYTES: usize = 4 << 20;
-/// The first request is for this many packs, whose sizes are not known yet.
-const FIRST_PACKS: u32 = 16;
+const AHEAD_BYTES: u64 = 8 << 20;
 
 /// One block of a volume.
 pub(crate) struct Packs(pub Vec<Bytes>);
@@ -36,25 +34,34 @@ impl Packs {
 impl Archive {
     /// The packs of this manifest's own era, in their order. It uses no plant's cache, and ends after an error.
     pub fn volume(&self, manifest: &Manifest) -> impl Iterator<Item = Result<Bytes>> + Send + use<> {
-        let (archive, era) = (self.clone(), manifest.era());
-        let blocks = Arc::new(Blocks::new(manifest.fleet(), 0, AHEAD_BYTES));
-        let (eras, mut next) = (Eras::new(manifest.clone(), blocks.clone()), Some(0..FIRST_PACKS));
+        let (archive, manifest, mut ahead) = (self.clone(), manifest.clone(), None);
         let batches = std::iter::from_fn(move || {
-            let wanted = next.take()?;
-            let read = || {
-                let indexes = wanted.start..wanted.end.min(eras.packs_in(era)?);
-                gather(indexes.map(|index| eras.pack(PackAt { era, index })))
-            };
-            Some(blocks.warm(&archive, read).inspect(|packs| {
-                let mean_bytes = packs.iter().map(Bytes::len).sum::<usize>() / packs.len().max(1);
-                let count = (AHEAD_BYTES / mean_bytes.max(1)).clamp(1, 8 * wanted.len()) as u32;
-                next = (packs.len() == wanted.len()).then_some(wanted.end..wanted.end.saturating_add(count));
-            }))
+            let batch = archive.next_packs(&manifest, &mut ahead).inspect_err(|_| ahead = Some(Vec::new()));
+            batch.transpose()
         });
         batches.flat_map(|batch| match batch {
             Ok(packs) => Vec::from_iter(packs.into_iter().map(Ok)),
             Err(error) => vec![Err(error)],
         })
+    }
+
+    /// `ahead` has the volume's blocks that have yet to be read, once they have been listed. None if none is left.
+    fn next_packs(&self, manifest: &Manifest, ahead: &mut Option<Vec<BlockRef>>) -> Result<Option<Vec<Bytes>>> {
+        let ahead = match ahead {
+            Some(ahead) => ahead,
+            None => {
+                let blocks = Arc::new(Blocks::new(manifest.fleet(), 0, 0));
+                let eras = Eras::new(manifest.clone(), blocks.clone());
+                ahead.insert(blocks.warm(self, || eras.volume(manifest.era()))?)
+            }
+        };
+        let wanted = Vec::from_iter(ahead.drain(..block::count_within(ahead.iter(), AHEAD_BYTES)));
+        let ((found, outcome), mut packs) = (self.read(&wanted), Vec::new());
+        outcome?;
+        for block in &wanted {
+            packs.extend_from_slice(&Block::parse(&found[block], manifest.fleet())?.packs()?.0);
+        }
+        Ok((!wanted.is_empty()).then_some(packs))
     }
 
     /// Leaves some packs for the plant that writes the next era. `suffix` has each behind its length.

@@ -2,86 +2,118 @@
 
 use crate::block::{BlockRef, ObjectWriter};
 use crate::eras::adopted_order;
+use crate::lanes::{Home, Lanes, PAGE_BYTES_MAX, SortedLanes};
 use crate::manifest::{Content, Span};
 use crate::original::{Original, Pattern};
 use crate::plans::PlansFields;
-use crate::rows::{self, EraRow, ORDER_KEY_BYTES, PageRow, key, lane_key, topic};
-use crate::table::{self, TableWriter};
-use crate::terms::{Indexing, Terms};
+use crate::rows::{self, EraRow, ORDER_KEY_BYTES, key, topic};
+use crate::shift::Pieces;
+use crate::table::{self, RowList, TableWriter};
+use crate::terms::Indexing;
 use crate::volume::Packs;
-use crate::{
-    Archive, Blocks, BookRun, Eras, Error, Heads, ItemAt, Manifest, PackAt, Page, Result, Shape, Standing, book, names,
-};
+use crate::{Archive, Blocks, BookRun, Eras, Error, Format, ItemAt, Manifest, PackAt, Result, Shape, Standing, names};
+use foldhash::HashMap;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Domain, FleetId, Item, Nonce, Pack, Witness, WriterId, compact};
+use twinlaw_history::entry::Law;
+use twinlaw_history::{BARE_MARK, Domain, FleetId, Frame, Item, Nonce, Pack, PhotoId, PlanId, Witness, WriterId};
 
 /// This many spans of one size become one.
 const FAN_IN: usize = 8;
 /// Each merge goes this many times as fast as rows come, so it ends within about two further spans.
 const MERGE_PACE: u64 = 4;
-/// A page is kept this far within what the compact form takes, which leaves room for the largest run behind it.
-const PAGE_BYTES_MAX: u32 = 4 << 20;
+/// The patches of a pack are left in the volume if it has at least a page's size, divided by this, before compression.
+const SHIFTS_IN_A_PAGE: u32 = 4;
 /// One wrong answer from a place does not show that a plan is lost.
 const PLAN_TRIES: u32 = 4;
 
-type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+/// Which plans' lines get terms.
+enum PlanTerms {
+    /// None do, and fields have [exact](Indexing::Exact) terms.
+    Exact,
+    /// All that can be read.
+    Readable,
+    /// All but these, which ascend.
+    AllBut(Vec<PlanId>),
+}
 
-/// It keeps the era's runs in memory until the end. After an error it must be dropped: what it wrote harms nothing.
+/// After an error it must be dropped: what it wrote harms nothing.
 pub struct EraWriter<'a> {
     archive: Archive,
     fleet: FleetId,
     previous: Option<&'a Manifest>,
     original: Option<Original>,
-    is_of_first_format: bool,
+    format: Format,
     shape: Shape,
     next: PackAt,
-    /// The packs of the volume's block that is being filled.
+    /// The packs of the volume's block that is being filled, and the index of the first.
     suffix: Vec<u8>,
-    /// Each block with its first and last pack.
-    volume: ObjectWriter<(u32, u32)>,
-    runs: Vec<BookRun>,
-    plans: PlansFields,
-    adopted: BTreeSet<Nonce>,
     block_start: u32,
-    directory: Rows,
-    side_table: Rows,
-    /// The last seal number so far, by the key of its branch, and the highest that is witnessed, by that of its writer.
-    highest: BTreeMap<Vec<u8>, u64>,
+    /// Each block with its first and last pack, and its pieces if it is a shift.
+    volume: ObjectWriter<(u32, u32, Option<Pieces>)>,
+    /// The head and the frames of each shift, by its index.
+    shifts: HashMap<u32, Vec<BlockRef>>,
+    lanes: Lanes,
+    plans: PlansFields,
+    plan_terms: PlanTerms,
+    adopted: BTreeSet<Nonce>,
+    /// See [`Manifest::photos`].
+    photos: BTreeSet<PhotoId>,
+    directory: RowList,
+    side_table: RowList,
+    /// The last seal number so far on each writer's branch.
+    last_seals: BTreeMap<(WriterId, u16), u64>,
+    highest_witnessed: BTreeMap<WriterId, u64>,
 }
 
 impl<'a> EraWriter<'a> {
-    pub fn new(archive: &Archive, fleet: FleetId, previous: Option<&'a Manifest>, shape: Shape) -> Self {
+    /// The era has this format, or that of the era before if that is later.
+    pub fn new(
+        archive: &Archive,
+        fleet: FleetId,
+        previous: Option<&'a Manifest>,
+        shape: Shape,
+        format: Format,
+    ) -> Self {
         assert!(previous.is_none_or(|previous| previous.fleet() == fleet), "an archive is one fleet's");
-        let (suffix, runs, directory, side_table, highest) = Default::default();
-        let (next, volume) =
-            (PackAt { era: previous.map_or(0, Manifest::era) + 1, index: 0 }, ObjectWriter::new(Pattern::default()));
-        let block_start = 0;
+        // Before format 3, a rollback could bring an earlier format back.
+        let format =
+            previous.map(Manifest::format).filter(|it| *it >= Format::Third).map_or(format, |it| it.max(format));
         EraWriter {
-            archive: archive.noting(),
+            archive: archive.noting(None),
             fleet,
             previous,
             original: None,
-            is_of_first_format: false,
-            shape,
-            next,
-            suffix,
-            volume,
-            runs,
+            format,
+            shape: shape.for_format(format),
+            next: PackAt { era: previous.map_or(0, Manifest::era) + 1, index: 0 },
+            suffix: Vec::new(),
+            block_start: 0,
+            volume: ObjectWriter::new(Pattern::default()),
+            shifts: HashMap::default(),
+            lanes: Lanes::default(),
             plans: PlansFields::default(),
+            plan_terms: if format == Format::First { PlanTerms::Exact } else { PlanTerms::Readable },
             adopted: BTreeSet::new(),
-            block_start,
-            directory,
-            side_table,
-            highest,
+            photos: BTreeSet::new(),
+            directory: RowList::default(),
+            side_table: RowList::default(),
+            last_seals: BTreeMap::new(),
+            highest_witnessed: BTreeMap::new(),
         }
     }
 
     /// For an era with the shape and the format of `model`, of which it reads nothing.
     pub fn like(archive: &Archive, previous: Option<&'a Manifest>, model: &Manifest) -> Self {
-        let writer = EraWriter::new(archive, model.fleet(), previous, model.shape());
-        EraWriter { is_of_first_format: model.adopted.is_none(), ..writer }
+        let writer = EraWriter::new(archive, model.fleet(), previous, model.shape(), model.format());
+        EraWriter { shape: model.shape(), ..writer }
+    }
+
+    /// For writing `original` again, without reading it. It fails with [`Error::Differs`] rather than write another object. Even
+    /// a true era may differ if another build wrote it, and [`EraWriter::again`] then tells.
+    pub fn expecting(archive: &Archive, previous: Option<&'a Manifest>, original: &Manifest) -> Self {
+        EraWriter { archive: archive.noting(Some(original)), ..EraWriter::like(archive, previous, original) }
     }
 
     /// For writing `original` again. If its packs give the same content, they then give the very same objects, even if the
@@ -89,7 +121,13 @@ impl<'a> EraWriter<'a> {
     pub fn again(archive: &Archive, previous: Option<&'a Manifest>, original: &Manifest) -> Result<Self> {
         let writer = EraWriter::like(archive, previous, original);
         let original = Original::new(archive, original);
-        Ok(EraWriter { volume: ObjectWriter::new(original.volume()?), original: Some(original), ..writer })
+        let plan_terms = original.unread_plans()?.map_or(PlanTerms::Exact, PlanTerms::AllBut);
+        Ok(EraWriter { volume: ObjectWriter::new(original.volume()?), original: Some(original), plan_terms, ..writer })
+    }
+
+    /// About how much memory it holds for the packs so far. It keeps that until the end.
+    pub fn size_bytes(&self) -> usize {
+        self.lanes.size_bytes() + self.directory.size_bytes() + self.side_table.size_bytes()
     }
 
     /// `root` is that of the same table in the original.
@@ -106,50 +144,79 @@ impl<'a> EraWriter<'a> {
     /// Adds a verified pack whose causes have been added or are in earlier eras. If it is sealed, `branch` is the one that
     /// it lies on in its writer's chain, as the [`Standing`] will number them.
     pub fn push(&mut self, pack: &Pack, branch: u16) -> Result<()> {
+        self.push_visiting(pack, branch, |_, _| {})
+    }
+
+    /// The same. It gives each item to `visit`, with its index, so that nobody need decode the pack again.
+    pub fn push_visiting(&mut self, pack: &Pack, branch: u16, mut visit: impl FnMut(u32, Item)) -> Result<()> {
         let (at, sealer) = (self.next, pack.seal().map(|seal| seal.writer).zip(pack.tip()));
         if let Some((writer, tip)) = sealer {
-            let prefix = key(topic::SEAL, &[&writer.0, &branch.to_be_bytes()]);
-            self.side_table.insert([&prefix[..], &tip.number.0.to_be_bytes()].concat(), (tip.id, at.index).to_cbor());
-            self.highest.insert(prefix, tip.number.0);
+            let key = [&[topic::SEAL][..], &writer.0, &branch.to_be_bytes(), &tip.number.0.to_be_bytes()];
+            self.side_table.push(&key, &(tip.id, at.index).to_cbor());
+            self.last_seals.insert((writer, branch), tip.number.0);
         }
-        let mut index = 0;
-        for frame in (0..pack.head().spans().len()).map(|frame| pack.frame(frame)) {
-            let frame = frame?;
-            while frame.has(index) {
-                let (item, at) = (frame.item(index)?, ItemAt { pack: at, item: index });
-                self.note(&item, at);
-                let is_adopted = matches!(item, Item::Foreign { .. });
-                if let Some(run) = item.into_run() {
-                    let sealer = sealer.ok_or(Error::NotAnEra("a run is in no sealed pack"))?;
-                    let proof = pack.head().proof(&frame, index).map(Box::new);
-                    self.runs.push(BookRun { at, run, proof, adopter: is_adopted.then_some(sealer) });
-                }
-                index += 1;
+        let raw_bytes: usize = pack.head().spans().iter().map(|span| span.raw_len).sum();
+        let is_large = pack.bytes()[0] != BARE_MARK && raw_bytes >= (self.shape.page_bytes / SHIFTS_IN_A_PAGE) as usize;
+        let (may_refer, mut is_shift, mut last_frame) =
+            (is_large && self.format >= Format::Third, false, None::<Frame>);
+        pack.visit(|index, item| -> Result<()> {
+            let at = ItemAt { pack: at, item: index };
+            self.note(&item, at);
+            if let Some(run) = item.run() {
+                let sealer = sealer.ok_or(Error::NotAnEra("a run is in no sealed pack"))?;
+                let (is_own, frame) =
+                    (matches!(item, Item::Run(_)), pack.head().frame_of(index).expect("it has the item"));
+                let home = if may_refer && is_own && run.law() == Law::Merge {
+                    is_shift = true;
+                    Home::Shift(frame)
+                } else {
+                    let frame = last_frame.take().filter(|it| it.has(index)).map_or_else(|| pack.frame(frame), Ok)?;
+                    let proof = pack.head().proof(last_frame.insert(frame), index);
+                    if self.format >= Format::Third {
+                        self.lanes.copy(at, sealer, run, &proof)
+                    } else {
+                        let (proof, holder) = (proof.map(Box::new), (!is_own).then_some(sealer));
+                        Home::Compact(BookRun { at, run: run.clone(), proof, holder }.into())
+                    }
+                };
+                let is_exact = matches!(self.plan_terms, PlanTerms::Exact);
+                self.lanes.add(at, run, home, if is_exact { Indexing::Exact } else { Indexing::Plain(&|_| None) });
             }
+            visit(index, item);
+            Ok(())
+        })?;
+        self.add_to_volume(pack, is_shift)
+    }
+
+    fn add_to_volume(&mut self, pack: &Pack, is_shift: bool) -> Result<()> {
+        let index = self.next.index;
+        if is_shift {
+            self.close_volume(self.shape.object_bytes)?;
+            let (pieces, block) = Pieces::of(pack);
+            self.volume.push((index, index, Some(pieces)), block)?;
+        } else {
+            pack.append_to(&mut self.suffix);
         }
-        self.next.index = at.index.checked_add(1).ok_or(Error::NotAnEra("it has too many"))?;
-        pack.append_to(&mut self.suffix);
-        if self.suffix.len() < self.shape.volume_block_bytes.min(PAGE_BYTES_MAX) as usize {
-            return Ok(());
+        self.next.index = index.checked_add(1).ok_or(Error::NotAnEra("it has too many"))?;
+        if is_shift || self.suffix.len() >= self.shape.volume_block_bytes.min(PAGE_BYTES_MAX) as usize {
+            self.close_volume(self.shape.object_bytes)?;
         }
-        self.close_volume(self.shape.object_bytes)
+        Ok(())
     }
 
     fn note(&mut self, item: &Item, at: ItemAt) {
         if let Some(order) = item.run().and_then(|run| run.summary().key) {
-            self.side_table.insert(key(topic::ORDER, &[&order.0[..ORDER_KEY_BYTES], &at.key()]), Vec::new());
+            self.side_table.push(&[&[topic::ORDER], &order.0[..ORDER_KEY_BYTES], &at.key()], &[]);
         }
         self.adopted.extend(adopted_order(item));
-        let mut first_copy = |topic, id: [u8; 32]| _ = self.directory.entry(key(topic, &[&id])).or_insert(at.to_cbor());
+        let mut first_copy = |topic, id: [u8; 32]| self.directory.push(&[&[topic], &id], &at.to_cbor());
         match item {
             Item::Plan(bytes) => {
                 first_copy(topic::PLAN, Domain::Plan.hash(bytes));
                 self.plans.add(bytes);
             }
             Item::Photo(bytes) => first_copy(topic::PHOTO, Domain::Photo.hash(bytes)),
-            Item::Foreign { run, .. } => {
-                self.directory.insert(key(topic::ADOPTION, &[&run.writer().0, &at.key()]), Vec::new());
-            }
+            Item::Foreign { run, .. } => self.directory.push(&[&[topic::ADOPTION], &run.writer().0, &at.key()], &[]),
             Item::Witness(Witness::Suffix { writer, tip, .. }) => self.note_witness(writer, tip.number.0, at),
             Item::Witness(Witness::History { tips, .. }) => {
                 tips.iter().for_each(|(writer, tip)| self.note_witness(writer, tip.number.0, at));
@@ -159,132 +226,119 @@ impl<'a> EraWriter<'a> {
     }
 
     fn note_witness(&mut self, writer: &WriterId, number: u64, at: ItemAt) {
-        self.side_table.insert(key(topic::WITNESS, &[&writer.0, &number.to_be_bytes(), &at.key()]), Vec::new());
-        let highest = self.highest.entry(key(topic::WITNESS, &[&writer.0])).or_default();
+        self.side_table.push(&[&[topic::WITNESS], &writer.0, &number.to_be_bytes(), &at.key()], &[]);
+        let highest = self.highest_witnessed.entry(*writer).or_default();
         *highest = number.max(*highest);
     }
 
     /// Ends the volume's block, and its object if that has this many bytes.
     fn close_volume(&mut self, object_bytes: u32) -> Result<()> {
+        let first = std::mem::replace(&mut self.block_start, self.next.index);
         if !self.suffix.is_empty() {
-            let first = std::mem::replace(&mut self.block_start, self.next.index);
-            self.volume.push((first, self.next.index - 1), Packs::block(&std::mem::take(&mut self.suffix)))?;
+            self.volume.push((first, self.next.index - 1, None), Packs::block(&self.suffix))?;
+            self.suffix.clear();
         }
-        for ((first, last), block) in self.volume.close(object_bytes, &self.archive)? {
-            self.side_table.insert(key(topic::VOLUME, &[&last.to_be_bytes()]), (first, block).to_cbor());
+        for ((first, last, pieces), block) in self.volume.close(object_bytes, &self.archive)? {
+            self.side_table.push(&[&[topic::VOLUME], &last.to_be_bytes()], &(first, block).to_cbor());
+            self.shifts.extend(pieces.map(|pieces| (first, pieces.within(block))));
         }
         Ok(())
     }
 
-    /// Writes the book, and returns its name set and its terms.
-    fn write_book(&mut self) -> Result<(BlockRef, Terms)> {
-        let mut runs = std::mem::take(&mut self.runs);
-        runs.sort_unstable_by(|a, b| (a.run.part(), a.at).cmp(&(b.run.part(), b.at)));
-        let pattern = self.original.as_ref().map(Original::book).transpose()?.unwrap_or_default();
-        let (mut rest, mut object) = (&runs[..], ObjectWriter::new(pattern));
-        while !rest.is_empty() {
-            let mut room_bytes = Some(self.shape.page_bytes.min(PAGE_BYTES_MAX) as usize);
-            let fitting = rest.iter().take(compact::CHUNK_RUNS_MAX).take_while(|run| {
-                let has_room = room_bytes.is_some();
-                room_bytes = room_bytes.and_then(|left| left.checked_sub(book::raw_bytes(run)));
-                has_room
-            });
-            let count = fitting.count();
-            let page = rest.split_off(..count).expect("they were counted");
-            object.push(page, Page::block(page, self.fleet)?)?;
-            let object_bytes = if rest.is_empty() { 0 } else { self.shape.object_bytes };
-            object.close(object_bytes, &self.archive)?.into_iter().for_each(|(runs, page)| self.note_page(runs, page));
+    /// The plans that its runs cite and that it has not met. [`EraWriter::finish`] seeks those in the earlier eras, unless it is
+    /// [given](EraWriter::give_plan) them.
+    pub fn lacked_plans(&self) -> Vec<PlanId> {
+        let mut lacked = self.plans.lacking(&self.lanes.cited_plans());
+        match &self.plan_terms {
+            PlanTerms::Exact => lacked.clear(),
+            PlanTerms::Readable => {}
+            PlanTerms::AllBut(unread) => lacked.retain(|plan| unread.binary_search(plan).is_err()),
         }
-        for lane in lanes(&runs) {
-            let parents = BTreeSet::from_iter(lane.iter().flat_map(|it| it.run.parents()));
-            let heads = Heads::among(lane.iter().map(|it| it.run.last()).filter(|end| !parents.contains(end)));
-            let heads = heads.expect("nothing builds on the highest end").ends().to_vec();
-            self.directory.insert(lane_key(lane[0].run.part()), heads.to_cbor());
-        }
-        let names = names::rows(lanes(&runs).map(|lane| lane[0].run.part()));
-        let terms = self.terms(&runs)?;
-        Ok((self.table_of_span([self.next.era; 2], |span| span.names)?.write(names)?, terms))
+        lacked
     }
 
-    /// A lost plan must not stop all later eras. So an era says which plans its writer could not read, and whoever writes it
-    /// again leaves out just those.
-    fn terms(&mut self, runs: &[BookRun]) -> Result<Terms> {
-        let mut cited = BTreeSet::from_iter(runs.iter().flat_map(|it| &it.run.summary().plans).copied());
-        let mut sought = self.plans.lacking(&cited);
-        if let Some(original) = &self.original {
-            let Some(unread) = original.unread_plans()? else { return Ok(Terms::of(lanes(runs), Indexing::Exact)) };
-            sought.retain(|plan| unread.binary_search(plan).is_err());
-        } else if self.is_of_first_format {
-            return Ok(Terms::of(lanes(runs), Indexing::Exact));
-        }
+    /// An earlier era must have this plan.
+    pub fn give_plan(&mut self, plan: &[u8]) {
+        self.plans.add(plan);
+    }
+
+    /// Sorting ends the lanes' terms, which need the cited plans. A lost plan must not stop all later eras. So an era says which
+    /// plans its writer could not read, and whoever writes it again leaves out just those.
+    fn sort_lanes(&mut self) -> Result<SortedLanes> {
+        let (sought, lanes) = (self.lacked_plans(), std::mem::take(&mut self.lanes));
         let mut fetch = || self.previous.map_or(Ok(()), |previous| self.plans.fetch(&self.archive, previous, &sought));
         let fetched = (1..PLAN_TRIES).fold(fetch(), |fetched, _| fetched.or_else(|_| fetch()));
-        if self.original.is_some() {
-            fetched?
-        } else {
-            _ = Error::unless_lost(fetched)?
+        match self.plan_terms {
+            PlanTerms::Exact => return Ok(lanes.sort(Indexing::Exact)),
+            PlanTerms::Readable => _ = Error::unless_lost(fetched)?,
+            PlanTerms::AllBut(_) => fetched?,
         }
-        cited.retain(|plan| self.plans.get(*plan).is_none());
-        if !cited.is_empty() {
-            let key = key(topic::UNREAD_PLANS, &[&self.next.era.to_be_bytes()]);
-            self.directory.insert(key, Vec::from_iter(cited).to_cbor());
+        let unread = self.plans.lacking(&lanes.cited_plans());
+        if !unread.is_empty() {
+            self.directory.push(&[&[topic::UNREAD_PLANS], &self.next.era.to_be_bytes()], &unread.to_cbor());
         }
         let earlier = self.previous.iter().flat_map(|previous| &previous.content.spans).map(|span| span.directory);
-        self.directory.insert(vec![topic::OLD_DIRECTORIES], Vec::from_iter(earlier).to_cbor());
-        Ok(Terms::of(lanes(runs), Indexing::Plain(&|plan| self.plans.get(plan))))
+        self.directory.push(&[&[topic::OLD_DIRECTORIES]], &Vec::from_iter(earlier).to_cbor());
+        Ok(lanes.sort(Indexing::Plain(&|plan| self.plans.get(plan))))
     }
 
-    fn note_page(&mut self, runs: &[BookRun], page: BlockRef) {
-        for lane in lanes(runs) {
-            let lowest = lane.iter().map(|it| it.run.first_height()).min().expect("a lane has a run");
-            let highest = lane.iter().map(|it| it.run.last().height).max().expect("a lane has a run");
-            let key = [&lane_key(lane[0].run.part())[..], &lane[lane.len() - 1].at.key()].concat();
-            let plans =
-                BTreeSet::from_iter(lane.iter().flat_map(|it| &it.run.summary().plans)).into_iter().copied().collect();
-            self.directory.insert(key, PageRow { lowest, highest, page, plans }.to_cbor());
+    /// Writes the book and the tables of this era alone. With its span, it gives the size of the directory's keys and values.
+    fn write_span(&mut self) -> Result<(Span, u64)> {
+        let (PackAt { era, index: packs }, lanes) = (self.next, self.sort_lanes()?);
+        let pattern = self.original.as_ref().map(Original::book).transpose()?.unwrap_or_default();
+        let copies = lanes.write_book(ObjectWriter::new(pattern), (self.fleet, self.shape), &self.archive)?;
+        let (mut rows, mut side_rows) = (std::mem::take(&mut self.directory), std::mem::take(&mut self.side_table));
+        lanes.add_rows(&copies, &self.shifts, &mut rows);
+        let names = names::rows(lanes.parts.iter().map(|part| &**part));
+        let names = self.table_of_span([era; 2], |span| span.names)?.write(names)?;
+        let root = self.original.as_ref().map(Original::side_table).transpose()?;
+        let side_table = self.table(root)?.write(side_rows.sorted())?;
+        let (previous, number) = (self.previous.map(Manifest::id), era.to_be_bytes());
+        rows.push(&[&key(topic::ERA, &[&number])], &EraRow { side_table, packs, previous }.to_cbor());
+        for ((writer, branch), last) in &self.last_seals {
+            rows.push(&[&[topic::SEAL], &writer.0, &branch.to_be_bytes(), &last.to_be_bytes(), &number], &[]);
         }
+        for (writer, highest) in &self.highest_witnessed {
+            rows.push(&[&[topic::WITNESS], &writer.0, &highest.to_be_bytes(), &number], &[]);
+        }
+        let (mut directory, mut added_bytes) = (self.table_of_span([era; 2], |span| span.directory)?, 0);
+        let mut add = |key: &[u8], value: &[u8]| {
+            added_bytes += (key.len() + value.len()) as u64;
+            directory.push(key, value)
+        };
+        rows.sorted().try_for_each(|(key, value)| add(key, value))?;
+        lanes.term_rows(|key| add(key, &[]))?;
+        Ok((Span { first_era: era, last_era: era, directory: directory.finish()?, names }, added_bytes))
     }
 
-    /// None for an era that is written again in the first format.
-    fn adopted_orders(&self) -> Result<Option<Vec<Nonce>>> {
-        if self.is_of_first_format {
-            return Ok(None);
-        }
+    /// The nonces of all adopted orders so far. The first format lists none.
+    fn adopted_orders(&self) -> Result<Vec<Nonce>> {
         let (blocks, mut nonces) = (Arc::new(Blocks::new(self.fleet, 0, 0)), self.adopted.clone());
-        if let Some(earlier) = self.previous.map(|previous| Eras::new(previous.clone(), blocks.clone())) {
+        let previous = self.previous.filter(|_| self.format > Format::First);
+        if let Some(earlier) = previous.map(|previous| Eras::new(previous.clone(), blocks.clone())) {
             nonces.extend(blocks.warm(&self.archive, || earlier.adopted_orders(None))?.iter());
         }
-        Ok(Some(Vec::from_iter(nonces)))
+        Ok(Vec::from_iter(nonces))
     }
 
     /// Returns once enough places have given back each new object. `standing` is as of the last pack.
     pub fn finish(mut self, standing: Standing) -> Result<Manifest> {
-        let (archive, shape, PackAt { era, index: packs }) = (&self.archive.clone(), self.shape, self.next);
+        let (fleet, shape, PackAt { era, index: packs }) = (self.fleet, self.shape, self.next);
         if packs == 0 {
             return Err(Error::NotAnEra("none of them is new"));
         }
         self.close_volume(0)?;
-        let adopted = self.adopted_orders()?;
-        let (names, terms) = self.write_book()?;
-        let (rows, root) = (std::mem::take(&mut self.side_table), self.original.as_ref().map(Original::side_table));
-        let side_table = self.table(root.transpose()?)?.write(rows)?;
-        let previous = self.previous.map(Manifest::id);
-        self.directory.insert(key(topic::ERA, &[&era.to_be_bytes()]), EraRow { side_table, packs, previous }.to_cbor());
-        for (prefix, number) in &self.highest {
-            self.directory.insert([&prefix[..], &number.to_be_bytes(), &era.to_be_bytes()].concat(), Vec::new());
-        }
-        let (rows, mut added_bytes) = (std::mem::take(&mut self.directory).into_iter().chain(terms.rows()), 0);
-        let rows = rows.inspect(|(key, value)| added_bytes += (key.len() + value.len()) as u64);
-        let directory = self.table_of_span([era; 2], |span| span.directory)?.write(rows)?;
+        let (adopted, (span, added_bytes)) = (self.adopted_orders()?, self.write_span()?);
         let mut spans = self.previous.map_or(Vec::new(), |previous| previous.content.spans.clone());
-        spans.push(Span { first_era: era, last_era: era, directory, names });
+        spans.push(span);
         let merging = self.merge_spans(&mut spans, (MERGE_PACE * added_bytes).max(shape.object_bytes.into()))?;
-        let (fleet, objects) = (self.fleet, archive.written());
-        let manifest =
-            Manifest::new(Content { fleet, era, previous, shape, spans, merging, standing, objects }, adopted);
+        // No place gets a manifest before all that it names.
+        let (previous, objects) = (self.previous.map(Manifest::id), self.archive.written()?);
+        let content = Content { fleet, era, previous, shape, spans, merging, standing, objects };
+        let manifest = Manifest::new(content, self.format, adopted, Vec::from_iter(self.photos));
         let manifest = self.original.iter().fold(manifest, |own, original| original.manifest(own));
-        archive.put(manifest.bytes().clone())?;
-        Ok(manifest)
+        self.archive.put(manifest.bytes().clone())?;
+        self.archive.written().map(|_| manifest)
     }
 
     /// Eight spans of one size are merged once a ninth comes, so the newest eras, which most look-ups need, stay in small
@@ -316,8 +370,4 @@ impl<'a> EraWriter<'a> {
         }
         Ok(merging)
     }
-}
-
-fn lanes(runs: &[BookRun]) -> impl Iterator<Item = &[BookRun]> {
-    runs.chunk_by(|a, b| a.run.part() == b.run.part())
 }

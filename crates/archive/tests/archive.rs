@@ -18,11 +18,12 @@ struct Line {
     busy: Vec<Position>,
     manifest: Option<Manifest>,
     shape: Shape,
+    format: Format,
 }
 
 impl Line {
     fn new(shape: Shape) -> Line {
-        Line { tablet: Author::new(Role::Tablet, 1), busy: Vec::new(), manifest: None, shape }
+        Line { tablet: Author::new(Role::Tablet, 1), busy: Vec::new(), manifest: None, shape, format: Format::Third }
     }
 
     /// Writes an era of one shift.
@@ -30,7 +31,7 @@ impl Line {
         let busy = self.tablet.patches("busy", self.busy.last().map_or(&[], std::slice::from_ref), 3);
         self.busy.push(busy.last());
         let own = self.tablet.patches(&format!("SN-{}", self.busy.len()), &[], 2);
-        let mut era = EraWriter::new(archive, root().fleet(), self.manifest.as_ref(), self.shape);
+        let mut era = EraWriter::new(archive, root().fleet(), self.manifest.as_ref(), self.shape, self.format);
         era.push(&self.tablet.seal([busy, own]), 0).unwrap();
         let branches = vec![Branch { parent: None, first: SealNumber(1), tip: self.tablet.tip.unwrap() }];
         let standing = Standing { chains: vec![(self.tablet.id(), Chain { branches })], ..Standing::default() };
@@ -80,7 +81,7 @@ fn at_ten_thousand_eras_a_manifest_is_small_and_an_old_part_takes_a_few_round_tr
     let (eras, at) =
         (Eras::new(manifest.clone(), blocks.clone()), ItemAt { pack: PackAt { era: 5, index: 0 }, item: 0 });
     blocks.warm(&archive, || eras.lane("busy", ALL_HEIGHTS)).unwrap();
-    let page = eras.page("busy", at).unwrap().unwrap();
+    let page = eras.page("busy", at, Proofs::Without).unwrap().unwrap();
     assert!(page.run("busy", at).is_some() && page.lane("SN-5").is_empty(), "a long lane keeps no other's runs");
     let (blocks, eras) = reader(&manifest);
     assert_eq!(blocks.warm(&archive, || eras.heads("busy")).unwrap().unwrap().ends().last(), line.busy.last());
@@ -321,15 +322,15 @@ fn the_sample_era_reads_and_is_written_again_to_the_byte() {
     let ((shape, standing), packs): ((Shape, Standing), Vec<bytes::Bytes>) = cbor::Codec::from_cbor(given).unwrap();
     let packs = Vec::from_iter(packs.into_iter().map(|bytes| Pack::parse(bytes, root().fleet()).unwrap()));
     let write = |archive: &Archive| {
-        let mut era = EraWriter::new(archive, root().fleet(), None, shape);
+        let mut era = EraWriter::new(archive, root().fleet(), None, shape, Format::Third);
         packs.iter().for_each(|pack| era.push(pack, 0).unwrap());
         era.finish(standing.clone()).unwrap().id()
     };
     if std::env::var_os("TWINLAW_WRITE_EXPECTED").is_some() {
-        std::fs::write(path.join("manifest"), format!("{}\n", write(&sample))).unwrap();
+        std::fs::write(path.join("manifest-of-format-3"), format!("{}\n", write(&sample))).unwrap();
         panic!("the sample has been written again");
     }
-    ["manifest-of-format-1", "manifest"].into_iter().for_each(|name| check_sample(&path, name, &packs));
+    (1..=3).for_each(|format| check_sample(&path, &format!("manifest-of-format-{format}"), &packs));
 }
 
 fn check_sample(path: &Path, name: &str, packs: &[Pack]) {
@@ -376,7 +377,7 @@ fn a_part_is_found_by_the_line_of_a_plan_in_an_earlier_era_and_by_any_field_if_t
     let mut add = |previous: Option<&Manifest>, part: &str| {
         let bytes = previous.is_none().then(|| Item::Plan(cbor::Codec::to_cbor(&plan).into()));
         let run = Item::Run(plant.order(part, part, &[], Some(plan.id()), Vec::new()));
-        let mut era = EraWriter::new(&archive, root().fleet(), previous, Shape::default());
+        let mut era = EraWriter::new(&archive, root().fleet(), previous, Shape::default(), Format::Third);
         era.push(&plant.seal_items(bytes.into_iter().chain([run]), false), 0).unwrap();
         era.finish(Standing::default()).unwrap()
     };

@@ -268,9 +268,9 @@ pub enum Class {
     Upkeep,
     /// Waiting for the archive, perhaps for ever. It shares no thread, and a stop does not wait for it.
     Fetch,
-    /// Making eras and checking what is to be dropped. It is as [`Class::Fetch`], and takes only time that nothing else wants.
+    /// Checking what is to be dropped. It is as [`Class::Fetch`], and takes only time that nothing else wants.
     Era,
-    /// The same once it is so far behind that the budget is at stake. Ticks still go first.
+    /// The same once it is so far behind that the budget is at stake, and making eras. Ticks still go first.
     LateEra,
 }
 

@@ -156,6 +156,10 @@ impl Place for Timely {
         self.place.arrived_bytes()
     }
 
+    fn takes_calls_at_once(&self) -> bool {
+        true
+    }
+
     fn delay(&self) -> Duration {
         let mut round_trips = self.health.lock().round_trips;
         round_trips.sort_unstable();

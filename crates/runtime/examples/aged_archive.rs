@@ -165,7 +165,16 @@ fn main() {
             None => era,
         });
         let (previous, scratch, options) = (previous.as_ref(), Arc::new(MemoryDisk::new(0)), options.store.clone());
-        let era = NewEra { archive, previous, shape: Shape::default(), source: Source::Own, scratch, options };
+        let era = NewEra {
+            archive,
+            previous,
+            shape: Shape::default(),
+            format: twinlaw_archive::Format::Third,
+            source: Source::Own,
+            held: None,
+            scratch,
+            options,
+        };
         Some(era.write(packs.into_iter().map(Ok)).unwrap())
     };
     let latest = volumes.into_iter().fold(None, write).expect("there is an era");

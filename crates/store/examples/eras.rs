@@ -113,7 +113,16 @@ fn age(
             let (end, scratch) = (store.close()?, tempfile::tempdir_in(root)?);
             let (previous, scratch, options) =
                 (last.as_ref().map(|(_, era)| era), disk(scratch.path())?, options.clone());
-            let new = NewEra { archive, previous, shape: Default::default(), source: Source::Own, scratch, options };
+            let new = NewEra {
+                archive,
+                previous,
+                shape: Default::default(),
+                format: twinlaw_archive::Format::Third,
+                source: Source::Own,
+                held: None,
+                scratch,
+                options,
+            };
             let era = timed(&mut writing, || new.write(held.packs_between(start..end).map(|pack| Ok(pack?.1))))?;
             if let Some((end, era)) = last.replace((end, era)) {
                 timed(&mut dropping, || store.warm(archive, || store.raise_floor(end, &era)))?;

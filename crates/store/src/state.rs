@@ -14,6 +14,8 @@ pub(crate) struct State {
     /// The end of the last commit or, within a batch, of what has been added to it.
     pub position: u64,
     pub entries: u64,
+    /// No run from this position on shared an entry with what was held before it. A start forgets this.
+    pub all_new_from: Option<u64>,
     pub index: Index,
     /// The position and the number of entries that the index's segments cover.
     pub flushed: (u64, u64),

@@ -25,18 +25,22 @@ fn another_builds_era_is_written_again_to_the_byte_and_only_from_its_own_packs()
     let (archive, mut previous) = (Archive::new(vec![place.clone()]), None);
     let mut unfinished = 0;
     for era in 0..20 {
-        let packs = [0, 40, 80].map(|first| {
-            let serials = 100 * era + first..100 * era + first + 40;
+        // In format 3, the runs of the last pack are copied, and the others are not.
+        let packs = [(0, 55), (55, 55), (110, 10)].map(|(first, count)| {
+            let serials = 100 * era + first..100 * era + first + count;
             let runs = Vec::from_iter(serials.map(|serial| tablet.patches(&format!("SN-{serial:04}-7"), &[], 2)));
             tablet.seal(runs)
         });
-        let write = || finish(EraWriter::new(&archive, root().fleet(), previous.as_ref(), shape), &packs).unwrap();
+        let format = if era < 10 { Format::Second } else { Format::Third };
+        let begin = || EraWriter::new(&archive, root().fleet(), previous.as_ref(), shape, format);
+        let write = || finish(begin(), &packs).unwrap();
         IS_OTHER_BUILD.set(true);
         let (theirs, objects) = (write(), place.objects());
         IS_OTHER_BUILD.set(false);
         let again = |packs| finish(EraWriter::again(&archive, previous.as_ref(), &theirs).unwrap(), packs).unwrap();
         assert_eq!(again(&packs).id(), theirs.id());
-        assert!(place.objects() == objects);
+        let expecting = finish(EraWriter::expecting(&archive, previous.as_ref(), &theirs), &packs);
+        assert!(matches!(expecting, Err(Error::Differs)) && place.objects() == objects);
         assert_ne!(write().id(), theirs.id());
         let swapped = [1, 0, 2].map(|index| packs[index].clone());
         assert_ne!(again(&swapped).id(), theirs.id());

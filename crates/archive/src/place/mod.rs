@@ -53,6 +53,11 @@ pub trait Place: fmt::Display + Send + Sync {
         0
     }
 
+    /// Whether calls from several threads at once end sooner than in turn. A simulated place must get them in a fixed order.
+    fn takes_calls_at_once(&self) -> bool {
+        false
+    }
+
     /// About how long a small request would take just now. This call does not block.
     fn delay(&self) -> Duration {
         Duration::ZERO

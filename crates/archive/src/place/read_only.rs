@@ -48,6 +48,10 @@ impl Place for ReadOnly {
         self.0.arrived_bytes()
     }
 
+    fn takes_calls_at_once(&self) -> bool {
+        self.0.takes_calls_at_once()
+    }
+
     fn delay(&self) -> std::time::Duration {
         self.0.delay()
     }

@@ -1,14 +1,14 @@
 use super::TableWriter;
-use crate::block::{Block, BlockRef};
+use crate::block::{Block, BlockRef, count_within};
 use crate::{Archive, Result};
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 
-/// How many blocks of one table are asked for at once.
-const BLOCKS_AHEAD: usize = 64;
+/// About this much of each table is asked for at once.
+const AHEAD_BYTES: u64 = 1 << 20;
 
 /// Goes through a table's rows in order, past any cache.
 struct Cursor<'a> {
-    archive: &'a Archive,
     /// The blocks that are still to come, in order, with their bytes if those have been fetched.
     ahead: VecDeque<(BlockRef, Option<bytes::Bytes>)>,
     leaf: Option<(Block, usize)>,
@@ -22,24 +22,33 @@ impl Cursor<'_> {
         leaf.row(*index)
     }
 
-    fn advance(&mut self) -> Result<()> {
-        self.leaf.iter_mut().for_each(|(_, index)| *index += 1);
-        while self.row().is_none() {
-            if let Some((_, None)) = self.ahead.front() {
-                let unfetched = || self.ahead.iter().take(BLOCKS_AHEAD).take_while(|(_, bytes)| bytes.is_none());
-                let (found, outcome) = self.archive.read(&Vec::from_iter(unfetched().map(|(block, _)| *block)));
-                outcome?;
-                let count = unfetched().count();
-                self.ahead.iter_mut().take(count).for_each(|(block, bytes)| *bytes = found.get(block).cloned());
-            }
-            let Some((_, bytes)) = self.ahead.pop_front() else { break };
-            let block = Block::parse(&bytes.expect("it has been fetched"), Default::default())?;
+    /// Opens fetched blocks until it has a row. False if it needs a fetch for that.
+    fn settle(&mut self) -> Result<bool> {
+        while self.row().is_none() && !self.ahead.is_empty() {
+            let Some((_, Some(bytes))) = self.ahead.pop_front_if(|(_, bytes)| bytes.is_some()) else {
+                return Ok(false);
+            };
+            let block = Block::parse(&bytes, Default::default())?;
             let (children, first) = (&block.node()?.children, block.node()?.seek(self.from));
             children.iter().skip(first).rev().for_each(|child| self.ahead.push_front((*child, None)));
             self.leaf = children.is_empty().then_some((block, first));
         }
-        Ok(())
+        Ok(true)
     }
+}
+
+/// Gives each cursor a row, unless it has come to its end. Whenever one needs a fetch, all read ahead in the same round trip.
+fn settle(cursors: &mut [Cursor<'_>], archive: &Archive) -> Result<()> {
+    while !cursors.iter_mut().try_fold(true, |all, cursor| cursor.settle().map(|own| all & own))? {
+        let mut wanted = Vec::from_iter(cursors.iter_mut().flat_map(|cursor| {
+            let count = count_within(cursor.ahead.iter().map(|(block, _)| block), AHEAD_BYTES);
+            cursor.ahead.iter_mut().take(count).filter(|(_, bytes)| bytes.is_none())
+        }));
+        let (found, outcome) = archive.read(&Vec::from_iter(wanted.iter().map(|(block, _)| *block)));
+        outcome?;
+        wanted.iter_mut().for_each(|(block, bytes)| *bytes = found.get(block).cloned());
+    }
+    Ok(())
 }
 
 /// It gets a key that several tables have, with two of its values: the one so far, and the one from the next table.
@@ -54,22 +63,34 @@ pub(crate) fn merge(
 ) -> Result<(BlockRef, bool)> {
     let (archive, mut key) = (writer.archive, Vec::new());
     let from = &writer.resumed.as_ref().map_or(Vec::new(), |(_, last_key)| [last_key, &[0][..]].concat());
-    let cursor = |root| Cursor { archive, ahead: [(root, None)].into(), leaf: None, from };
+    let cursor = |root| Cursor { ahead: [(root, None)].into(), leaf: None, from };
     let mut cursors = Vec::from_iter(roots.map(cursor));
-    cursors.iter_mut().try_for_each(Cursor::advance)?;
+    settle(&mut cursors, archive)?;
     if let Some((root, _)) = writer.resumed.as_ref().filter(|_| cursors.iter().all(|it| it.row().is_none())) {
         return Ok((*root, true));
     }
-    while let Some(least) = cursors.iter().filter_map(|cursor| Some(cursor.row()?.0)).min() {
-        least.clone_into(&mut key);
-        let mut value: Option<Vec<u8>> = None;
-        for cursor in &mut cursors {
-            let Some((_, next)) = cursor.row().filter(|(own, _)| *own == key) else { continue };
-            value = Some(value.map_or_else(|| Ok(next.to_vec()), |value| combine(&key, &value, next))?);
-            cursor.advance()?;
+    let (mut least, mut value) = (Vec::new(), Vec::new());
+    loop {
+        let mut first = None;
+        for (index, row) in cursors.iter().enumerate().filter_map(|(index, cursor)| Some((index, cursor.row()?))) {
+            let order = first.map_or(Ordering::Less, |(key, _): (&[u8], _)| row.0.cmp(key));
+            if order.is_lt() {
+                first = Some(row);
+                least.clear();
+            }
+            least.extend(order.is_le().then_some(index));
         }
-        let value = value.expect("one of them had the least key");
+        let Some(first) = first else { break };
+        first.0.clone_into(&mut key);
+        first.1.clone_into(&mut value);
+        for (_, next) in least[1..].iter().filter_map(|index| cursors[*index].row()) {
+            value = combine(&key, &value, next)?;
+        }
         writer.push(&key, &value)?;
+        least.iter().for_each(|index| cursors[*index].leaf.iter_mut().for_each(|(_, row)| *row += 1));
+        if least.iter().any(|index| cursors[*index].row().is_none()) {
+            settle(&mut cursors, archive)?;
+        }
         let Some(left_bytes) = room_bytes.checked_sub((key.len() + value.len()) as u64) else { break };
         room_bytes = left_bytes;
     }

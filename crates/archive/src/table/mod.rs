@@ -3,11 +3,13 @@
 mod merge;
 mod node;
 mod read;
+mod row_list;
 mod write;
 
 pub(crate) use merge::{Combine, merge};
 pub(crate) use node::Node;
 pub(crate) use read::Table;
+pub(crate) use row_list::RowList;
 pub(crate) use write::TableWriter;
 
 #[cfg(test)]

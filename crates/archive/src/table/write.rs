@@ -100,8 +100,8 @@ impl<'a> TableWriter<'a> {
         }
     }
 
-    pub fn write<K: AsRef<[u8]>>(mut self, rows: impl IntoIterator<Item = (K, Vec<u8>)>) -> Result<BlockRef> {
-        rows.into_iter().try_for_each(|(key, value)| self.push(key.as_ref(), &value))?;
+    pub fn write<B: AsRef<[u8]>>(mut self, rows: impl IntoIterator<Item = (B, B)>) -> Result<BlockRef> {
+        rows.into_iter().try_for_each(|(key, value)| self.push(key.as_ref(), value.as_ref()))?;
         self.finish()
     }
 }

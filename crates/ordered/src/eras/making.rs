@@ -4,10 +4,10 @@ use crate::Plant;
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use twinlaw_archive::{Archive, Depth, EraId, Manifest, Secured, Shape};
+use twinlaw_archive::{Archive, Depth, EraId, Format, Manifest, Secured, Shape};
 use twinlaw_history::Hash;
 use twinlaw_replica::{Code, Result};
-use twinlaw_store::{Comparison, Error, LogPosition, MemoryDisk, NewEra, Options, Source};
+use twinlaw_store::{Comparison, Error, LogPosition, MemoryDisk, NewEra, Options, Snapshot, Source};
 
 pub(crate) struct Writing {
     /// The era before, which is held.
@@ -50,7 +50,7 @@ fn kept_log(lost: &dyn std::error::Error, era: u32) -> twinlaw_replica::Error {
 impl Plant {
     fn new_era<'a>(
         &self,
-        archive: &'a Archive,
+        (archive, held): (&'a Archive, &'a Snapshot),
         previous: Option<&'a Manifest>,
         shape: Shape,
         source: Source,
@@ -61,7 +61,8 @@ impl Plant {
             archive_disk_bytes: 0,
             ..self.store().options().clone()
         };
-        NewEra { archive, previous, shape, source, scratch: Arc::new(MemoryDisk::new(0)), options }
+        let (format, scratch) = (Format::allowed_by(held.formats()), Arc::new(MemoryDisk::new(0)));
+        NewEra { archive, previous, shape, format, source, held: Some(held), scratch, options }
     }
 
     /// None if there is nothing to write.
@@ -78,8 +79,9 @@ impl Plant {
         if !is_wanted || packs.peek().is_none() {
             return Ok(None);
         }
-        let manifest =
-            self.new_era(archive, base.as_ref(), writing.shape, Source::Own).write_up_to(writing.size_bytes, packs)?;
+        let manifest = self
+            .new_era((archive, &held), base.as_ref(), writing.shape, Source::Own)
+            .write_up_to(writing.size_bytes, packs)?;
         Ok(Some(Written { era: (&manifest).into(), end: held.compare(archive, Some(&manifest))?.first_sealed() }))
     }
 
@@ -126,7 +128,7 @@ impl Plant {
                 let count = self.store().warm(archive, || Ok(eras.packs_in(number)?))?;
                 let comparison = held.compare(archive, previous.as_ref())?;
                 let packs = comparison.lacked(held.floor_position()..held.position()).map(|pack| Ok(pack?.1));
-                let era = self.new_era(archive, previous.as_ref(), model.shape(), Source::Own);
+                let era = self.new_era((archive, &held), previous.as_ref(), model.shape(), Source::Own);
                 era.write_like(model, packs.take(count as usize))?;
             }
             Ok(())
@@ -164,8 +166,13 @@ impl Plant {
         if !self.holds_era(archive, &next)? {
             return Ok(Attested::Not);
         }
+        let held = self.store().snapshot();
+        // The decree has yet to come here, or the era would keep the fleet from rolling back.
+        if next.format() > Format::allowed_by(held.formats()) {
+            return Ok(Attested::Not);
+        }
         let previous = trusted.map(|era| self.manifest(archive, era)).transpose()?;
-        let again = self.new_era(archive, previous.as_ref(), next.shape(), Source::Peer);
+        let again = self.new_era((archive, &held), previous.as_ref(), next.shape(), Source::Peer);
         Ok(match again.write_again(&next) {
             Ok(again) if again.id() == next.id() => Attested::Same((&next).into()),
             Ok(_) => Attested::False("its packs give another era".into()),

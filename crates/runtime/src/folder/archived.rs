@@ -275,7 +275,9 @@ impl Archived {
             archive: &self.archive,
             previous: previous.as_ref(),
             shape: era.shape(),
+            format: era.format(),
             source: Source::Peer,
+            held: None,
             scratch,
             options: store_options(era.fleet()),
         };

@@ -153,7 +153,16 @@ fn next_era(plant: &Replica, archive: &Archive) -> Manifest {
     let (held, options, scratch) =
         (plant.store().snapshot(), plant.store().options().clone(), Arc::new(MemoryDisk::new(1)));
     let previous = held.floor().map(|(_, era)| era);
-    let new = NewEra { archive, previous, shape: Shape::default(), source: Source::Own, scratch, options };
+    let new = NewEra {
+        archive,
+        previous,
+        shape: Shape::default(),
+        format: twinlaw_archive::Format::Third,
+        source: Source::Own,
+        held: None,
+        scratch,
+        options,
+    };
     new.write(held.packs_between(held.floor_position()..held.position()).map(|pack| Ok(pack?.1))).unwrap()
 }
 
@@ -222,8 +231,16 @@ fn run(seed: u64) -> usize {
                 place.set_faults(&[], 0.0);
                 let (held, options) = (whole.store().snapshot(), whole.store().options().clone());
                 let (shape, scratch) = (Shape { page_bytes: 1500, ..Shape::default() }, Arc::new(MemoryDisk::new(1)));
-                let new =
-                    NewEra { archive: &archive, previous: era.as_ref(), shape, source: Source::Own, scratch, options };
+                let new = NewEra {
+                    archive: &archive,
+                    previous: era.as_ref(),
+                    shape,
+                    format: twinlaw_archive::Format::Third,
+                    source: Source::Own,
+                    held: None,
+                    scratch,
+                    options,
+                };
                 let packs = held.packs_between(std::mem::replace(&mut archived, held.position())..held.position());
                 let era = era.insert(new.write(packs.map(|pack| Ok(pack?.1))).unwrap());
                 if choice == 7 {

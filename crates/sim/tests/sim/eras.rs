@@ -222,9 +222,18 @@ fn an_era_whose_book_lacks_a_hold_is_not_attested_and_does_not_stop_the_next() {
     let packs = Vec::from_iter(store.snapshot().scan().map(|pack| pack.unwrap().1));
     let places = Archive::new(world.places().iter().map(|place| place.clone() as Arc<dyn Place>).collect());
     let (scratch, options, fleet) = (Arc::new(MemoryDisk::new(0)), store.options().clone(), world.root().fleet());
-    let new = NewEra { archive: &places, previous: None, shape: <_>::default(), source: Source::Own, scratch, options };
+    let new = NewEra {
+        archive: &places,
+        previous: None,
+        shape: <_>::default(),
+        format: twinlaw_archive::Format::Third,
+        source: Source::Own,
+        held: None,
+        scratch,
+        options,
+    };
     let true_one = new.write(packs.iter().cloned().map(Ok)).unwrap();
-    let mut writer = EraWriter::new(&places, fleet, None, true_one.shape());
+    let mut writer = EraWriter::new(&places, fleet, None, true_one.shape(), true_one.format());
     let has_no_run = |pack: &Pack| pack.items().unwrap().iter().all(|item| item.run().is_none());
     let packs = packs.into_iter().map(|bytes| Pack::parse(bytes, fleet).unwrap());
     packs.filter(has_no_run).for_each(|pack| writer.push(&pack, 0).unwrap());

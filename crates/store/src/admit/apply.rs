@@ -43,7 +43,11 @@ impl Plan {
         seal_rows.sort_unstable();
 
         held.needs_amendment |= is_guessed && held.floor.is_some();
+        let is_all_new = new_entries == self.rows.iter().map(|row| u64::from(row.count())).sum::<u64>();
+        let all_new_from = held.state().all_new_from.unwrap_or(records[0].start);
+        let all_new_from = (is_all_new && !held.is_replaying).then_some(all_new_from);
         let state = held.state_mut();
+        state.all_new_from = all_new_from;
         state.index.push_both(self.rows, seal_rows, end);
         (state.position, state.entries) = (end, state.entries + new_entries);
         let moved = chains.keys().copied().collect();
@@ -90,7 +94,7 @@ fn extend(chain: &mut Chain, seal: Link, held: &Snapshot, unindexed: &[Row]) -> 
 }
 
 /// Notes what is kept in memory and not in the index.
-fn register(held: &mut Snapshot, seal: Option<Link>, mention: &Mention) -> Result<()> {
+pub(crate) fn register(held: &mut Snapshot, seal: Option<Link>, mention: &Mention) -> Result<()> {
     match (mention, seal) {
         (Mention::Enrolment(enrolment), _) if held.enrolment(enrolment.id()).is_none() => {
             held.state_mut().enrolments.insert(enrolment.id(), (**enrolment).clone());

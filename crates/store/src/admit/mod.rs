@@ -15,6 +15,7 @@ mod writer;
 
 pub(crate) use appended::Epoch;
 pub use appended::{Ahead, Appended};
+pub(crate) use apply::register;
 pub use batch::Batch;
 pub(crate) use pipeline::Pipeline;
 pub(crate) use plan::Plan;

@@ -136,6 +136,11 @@ impl Comparison<'_> {
         self.firsts.values().copied().fold(self.held.position(), Ord::min)
     }
 
+    /// True only if the era has the pack of this writer that the log has at this position.
+    pub(super) fn has(&self, writer: WriterId, position: LogPosition) -> bool {
+        self.firsts.get(&writer).is_none_or(|first| position < *first)
+    }
+
     /// The packs in a range of the log that the era lacks. Of a forked chain it may give some that the era has.
     pub fn lacked(&self, range: Range<LogPosition>) -> impl Iterator<Item = Result<(LogPosition, Bytes)>> {
         let mut packs = self.held.packs_between(range).peekable();
@@ -157,7 +162,7 @@ impl Comparison<'_> {
         {
             size_bytes += bytes.len();
             let things = match PackHead::sealer(&bytes, self.held.fleet()).map_err(Refusal::from)? {
-                Some((writer, _)) if self.firsts.get(&writer).is_none_or(|first| position < *first) => continue,
+                Some((writer, _)) if self.has(writer, position) => continue,
                 Some(_) => None,
                 None => Some(Unsealed::all_in(bytes.clone(), self.held.fleet())?),
             };

@@ -31,6 +31,7 @@ mod raise;
 mod reading;
 mod stash;
 mod touch;
+mod vouched;
 
 pub(crate) use amendment::AMENDMENT_MEMO;
 pub(crate) use begin::begin_again;

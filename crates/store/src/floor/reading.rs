@@ -5,7 +5,7 @@ use crate::{Error, LogPosition, Result, RunPlace, Snapshot, Store, Witnessed};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use twinlaw_archive::{Blocks, BookRun, ColdBlock, Heads, ItemAt, PackAt, Page, Term, gather};
+use twinlaw_archive::{Blocks, BookRun, ColdBlock, Heads, ItemAt, PackAt, Page, Proofs, Term, gather};
 use twinlaw_history::{
     Height, Item, KeyId, Pack, PhotoId, PlanId, Position, Proof, Refusal, Run, Seal, SealNumber, Tip, WriterId,
 };
@@ -305,9 +305,16 @@ impl Snapshot {
     }
 
     /// A dropped run of this part. `last` is the page that was read last, and becomes this one's.
-    pub(crate) fn old_run(&self, part: &str, at: ItemAt, last: &mut Option<Page>) -> Result<Option<BookRun>> {
-        if last.as_ref().is_none_or(|page| page.run(part, at).is_none()) {
-            *last = self.floor_over(at.pack)?.eras.page(part, at)?;
+    pub(crate) fn old_run(
+        &self,
+        part: &str,
+        at: ItemAt,
+        proofs: Proofs,
+        last: &mut Option<Page>,
+    ) -> Result<Option<BookRun>> {
+        let known = last.as_ref().and_then(|page| page.run(part, at));
+        if known.is_none_or(|old| proofs == Proofs::With && old.proof.is_none()) {
+            *last = self.floor_over(at.pack)?.eras.page(part, at, proofs)?;
         }
         Ok(last.as_ref().and_then(|page| page.run(part, at).cloned()))
     }

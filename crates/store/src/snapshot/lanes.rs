@@ -5,7 +5,7 @@ use crate::index::{ALL_NUMBERS, Keys, Row, Topic};
 use crate::{Error, LogPosition, Lookup, Result, Snapshot};
 use foldhash::HashSet;
 use std::collections::BTreeMap;
-use twinlaw_archive::{BookRun, ItemAt};
+use twinlaw_archive::{BookRun, ItemAt, Proofs};
 use twinlaw_history::{Frame, Height, Position, Proof, Run, limits};
 
 const MAX_ABSENT_ENTRIES: usize = 4096;
@@ -144,7 +144,10 @@ impl Snapshot {
         let (mut runs, mut page) = (Vec::with_capacity(places.len()), None);
         for place in places {
             if let Some(at) = place.archived() {
-                runs.extend(self.old_run(part, at, &mut page)?.map(|old| (old.run, old.proof.map(|proof| *proof))));
+                runs.extend(
+                    self.old_run(part, at, Proofs::With, &mut page)?
+                        .map(|old| (old.run, old.proof.map(|proof| *proof))),
+                );
                 continue;
             }
             // In this order the pack is read once.

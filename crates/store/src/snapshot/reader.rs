@@ -5,7 +5,7 @@ use crate::index::{Keys, Topic};
 use crate::packs::Opened;
 use crate::{LogPosition, Result, RunPlace, Snapshot};
 use std::sync::Arc;
-use twinlaw_archive::{BookRun, Page};
+use twinlaw_archive::{BookRun, Page, Proofs};
 use twinlaw_history::{Frame, Position, Proof, Run, Tip, WriterId};
 
 /// It keeps the last frame, so the runs and proofs of one tick take one read of the log.
@@ -34,15 +34,16 @@ impl RunReader<'_> {
     pub fn run(&mut self, part: &str, place: &RunPlace) -> Result<Option<Run>> {
         let snapshot = self.snapshot;
         if let Some(at) = place.archived() {
-            return Ok(snapshot.old_run(part, at, &mut self.page)?.map(|old| old.run));
+            return Ok(snapshot.old_run(part, at, Proofs::Without, &mut self.page)?.map(|old| old.run));
         }
         Ok(Some(snapshot.run_in(self.frame(place)?, place)?).filter(|run| run.part() == part))
     }
 
     /// As [`RunReader::run`], but quicker for a run that is only passed on. The log's checksums are its only check here.
     pub fn run_to_send(&mut self, part: &str, place: &RunPlace) -> Result<Option<Run>> {
-        if place.archived().is_some() {
-            return self.run(part, place);
+        if let Some(at) = place.archived() {
+            // Its proof is asked for next.
+            return Ok(self.snapshot.old_run(part, at, Proofs::With, &mut self.page)?.map(|old| old.run));
         }
         let run = self.frame(place)?.own_run(place.item, place.entries);
         match run.filter(|run| run.last().height == place.last_height && run.part() == part) {
@@ -54,7 +55,7 @@ impl RunReader<'_> {
     /// The seal of the pack that a run of this part is in, unless that is unsealed.
     pub fn holder(&mut self, part: &str, place: &RunPlace) -> Result<Option<(WriterId, Tip)>> {
         match place.archived() {
-            Some(at) => Ok(self.snapshot.old_run(part, at, &mut self.page)?.map(|old| old.holder())),
+            Some(at) => Ok(self.snapshot.old_run(part, at, Proofs::Without, &mut self.page)?.map(|old| old.holder())),
             None => Ok(self.snapshot.seal_at(place.position)?.map(|seal| (seal.writer, seal.tip()))),
         }
     }
@@ -63,7 +64,7 @@ impl RunReader<'_> {
     pub fn proof(&mut self, part: &str, place: &RunPlace) -> Result<Option<Proof>> {
         let snapshot = self.snapshot;
         if let Some(at) = place.archived() {
-            return Ok(snapshot.old_run(part, at, &mut self.page)?.and_then(|old| Some(*old.proof?)));
+            return Ok(snapshot.old_run(part, at, Proofs::With, &mut self.page)?.and_then(|old| Some(*old.proof?)));
         }
         if let Some(proof) = self.frame(place)?.proof_in_bare(place.item, snapshot.fleet()) {
             return Ok(Some(proof));

@@ -13,7 +13,6 @@ pub use facts::patch_run_fact_bytes;
 pub(crate) use facts::{Facts, Link, Mention, PackFacts, RunFacts, SuffixId};
 pub use gather::{CheckedPack, Chunk, Gathering, UNSEALED_FRAME_BYTES};
 pub use spool::Spool;
-pub(crate) use spool::raw_bytes_of;
 pub use verified::{SealFacts, Verified};
 pub use verify::Source;
 pub(crate) use verify::{verify, verify_all};

@@ -115,6 +115,7 @@ impl Checkpoint {
         let mut wanted_photos = WantedPhotos::default();
         self.wanted_photos.iter().for_each(|&(photo, writer)| wanted_photos.insert(photo, writer));
         Ok(State {
+            all_new_from: None,
             commit,
             position: self.position,
             entries: self.entries,

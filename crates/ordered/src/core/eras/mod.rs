@@ -68,6 +68,7 @@ pub(super) struct Eras {
     said: Option<Word>,
     due_ms: u64,
     making: Option<(Task, Leash)>,
+    making_since_ms: u64,
     writes_from_ms: u64,
     /// Why the last era was not made, and until when that is worth saying if there is no further try.
     problem: Option<String>,
@@ -110,6 +111,7 @@ impl Eras {
             said: None,
             due_ms: now_ms,
             making: None,
+            making_since_ms: now_ms,
             writes_from_ms: now_ms,
             problem: None,
             problem_until_ms: 0,
@@ -343,13 +345,18 @@ impl PlantCore {
 
     fn make_era(&mut self, eras: &mut Eras, task: Task, places: &Archive) {
         let archive = places.until(eras.making.insert((task, Leash::default())).1.0.clone());
+        eras.making_since_ms = self.now.steady_ms;
+        // A job keeps its class to its end. On full cores, spare time alone would hold up every plant's drops for many seconds.
+        let unarchived_bytes = eras.report.unarchived_bytes(self.replica.store().snapshot().position());
+        let is_late = unarchived_bytes >= self.config.archiving.late_bytes() || self.class_for(eras) == Class::Fetch;
+        let class = if is_late { Class::Fetch } else { Class::LateEra };
         match task {
             Task::Write { base, left, is_due } => {
                 let (config, (_, from)) = (self.config.archiving, eras.report.covered.expect("the base is held"));
-                let writing =
-                    Writing { base, from, size_bytes: config.era_bytes_max(), shape: config.shape, left, is_due };
+                let size_bytes = eras.load.era_bytes_max(config.era_bytes_max());
+                let writing = Writing { base, from, size_bytes, shape: config.shape, left, is_due };
                 self.job(
-                    self.class_for(eras),
+                    class,
                     move |replica| replica.write_era(&archive, writing),
                     move |core, written| {
                         let floor = core.floor_era();
@@ -363,7 +370,7 @@ impl PlantCore {
             Task::Attest(era) => {
                 let (known, lines) = (eras.turns.known(self.floor_era()), eras.turns.lines(self.floor_era()));
                 self.job(
-                    self.class_for(eras),
+                    class,
                     move |replica| replica.attest_era(&archive, era, &known, &lines),
                     move |core, it| core.on_era_made(task, it),
                 );
@@ -383,7 +390,9 @@ impl PlantCore {
             // This plant has told the others of a rival since, and they count on its signing no other.
             Ok(Attested::Same(_)) if is_called_off && matches!(task, Task::Attest(_)) => (None, tuning.era_look_ms),
             Ok(Attested::Same(era)) => {
-                tracing::debug!(era = era.number, manifest = %era.manifest, ?task, "signed an era");
+                let took_ms = now_ms - eras.making_since_ms;
+                tracing::debug!(era = era.number, manifest = %era.manifest, ?task, took_ms, "signed an era");
+                eras.load.on_era(eras.making_since_ms, now_ms, tuning.era_turn_ms);
                 eras.problem = None;
                 return eras.turns.on_signed(era, Attestation::new(replica.identity(), era));
             }

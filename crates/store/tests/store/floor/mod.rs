@@ -5,6 +5,7 @@ mod examples;
 mod leaping;
 mod lost_files;
 mod seeded;
+mod vouching;
 
 use crate::fixtures::*;
 use std::ops::Range;
@@ -15,7 +16,16 @@ const TINY: Shape = Shape { node_bytes: 300, page_bytes: 2000, volume_block_byte
 
 fn new_era<'a>(archive: &'a Archive, previous: Option<&'a EraManifest>) -> NewEra<'a> {
     let (scratch, options) = (Arc::new(MemoryDisk::new(1)), Options::plant(root().fleet(), 99));
-    NewEra { archive, previous, shape: TINY, source: Source::Own, scratch, options }
+    NewEra {
+        archive,
+        previous,
+        shape: TINY,
+        format: twinlaw_archive::Format::Third,
+        source: Source::Own,
+        held: None,
+        scratch,
+        options,
+    }
 }
 
 fn write_era(

@@ -5,7 +5,7 @@ use super::compare::{Subjects, compare, compare_in_memory};
 use super::*;
 use fastrand::Rng;
 use std::collections::BTreeMap;
-use twinlaw_archive::{Eras, Fault, PackAt};
+use twinlaw_archive::{Eras, Fault, Format, PackAt};
 use twinlaw_history::entry::{Attachment, Body, Entry, Patch, Time};
 
 fn photo(number: u8) -> bytes::Bytes {
@@ -114,7 +114,11 @@ impl World {
         let (held, last) = (self.writer.snapshot(), self.eras.last());
         // Sometimes from further back, as a plant must that has not written the last era.
         let from = self.eras.iter().rev().nth(self.rng.usize(..2)).map_or(START, |(_, held)| held.position());
-        let write = || write_era(&self.archive, last.map(|(era, _)| era), &held, from..held.position());
+        let format = if self.eras.len() >= 2 { Format::Third } else { Format::Second };
+        let write = || {
+            let era = NewEra { format, held: Some(&held), ..new_era(&self.archive, last.map(|(era, _)| era)) };
+            era.write(held.packs_between(from..held.position()).map(|pack| Ok(pack?.1)))
+        };
         self.set_faults(0.02);
         let spoilt = write();
         self.set_faults(0.0);
@@ -136,8 +140,11 @@ impl World {
         let packs = (0..blocks.warm(&self.archive, || eras.packs_in(era.era())).unwrap())
             .map(|index| Ok(blocks.warm(&self.archive, || eras.pack(PackAt { era: era.era(), index }))?));
         let previous = self.eras.last().map(|(era, _)| era);
-        let again = NewEra { source: Source::Peer, options: options(), ..new_era(&self.archive, previous) };
-        assert_eq!(again.write(packs).unwrap().id(), era.id());
+        let again = || NewEra { source: Source::Peer, options: options(), ..new_era(&self.archive, previous) };
+        assert_eq!(NewEra { format: era.format(), ..again() }.write(packs).unwrap().id(), era.id());
+        // Its log has another order, and may have dropped the causes.
+        let held = self.store().snapshot();
+        assert_eq!(NewEra { held: Some(&held), ..again() }.write_again(era).unwrap().id(), era.id());
         assert!(self.places[0].objects() == before);
     }
 

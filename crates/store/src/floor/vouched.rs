@@ -1,0 +1,289 @@
+//! Checking a new era against this plant's own log, which has verified and admitted each of its sealed packs.
+//!
+//! That leaves few doubts: whether each cause comes earlier in the archive, as it does in the log, and whether two runs share
+//! entries. The index answers both, so no pack is admitted again and no directory of the archive is read.
+//!
+//! Nothing here refuses an era. Whatever is unusual, such as a fork, a twin or an adoption, gives `false`, and a scratch store
+//! then decides.
+
+use super::Comparison;
+use super::groups::seal_of;
+use crate::admit::register;
+use crate::index::{Keys, Row};
+use crate::snapshot::spans;
+use crate::state::State;
+use crate::suffix::{Facts, Mention, RunFacts};
+use crate::{Error, LogPosition, Result, RunPlace, Snapshot, Source};
+use foldhash::{HashMap, HashSet};
+use std::cell::RefCell;
+use twinlaw_archive::{Archive, Branch, Chain, EraWriter, Eras, Manifest as EraManifest, gather};
+use twinlaw_history::{Height, PLAIN_SCHEMA, Pack, PlanId, Position, limits};
+
+/// A pack's index in the era, and an item's in the pack.
+type Spot = (usize, u32);
+
+pub(super) struct Vouched<'a> {
+    held: &'a Snapshot,
+    /// The same without what is below its floor.
+    log: Snapshot,
+    archive: &'a Archive,
+    /// The eras before, and the log beside them.
+    earlier: Option<Eras>,
+    comparison: Comparison<'a>,
+    /// They have each sealed pack of the log before this.
+    first_lacked: LogPosition,
+    /// It has the state as of the last pack that was added, and no index.
+    so_far: Snapshot,
+    facts: Facts,
+    /// Where the log has each sealed pack of the era, and the other way round.
+    positions: Vec<Option<LogPosition>>,
+    indexes: HashMap<LogPosition, usize>,
+    /// For other packs of the log, whether an earlier era has them.
+    archived: RefCell<HashMap<LogPosition, bool>>,
+}
+
+/// Runs can share entries only if this is the same for both.
+fn class(row: &Row) -> (u64, u64) {
+    (row.first_height(), Keys::header_print(row.print()))
+}
+
+impl<'a> Vouched<'a> {
+    /// None unless the earlier eras have all that this plant has dropped.
+    pub fn new(held: &'a Snapshot, archive: &'a Archive, previous: Option<&EraManifest>) -> Result<Option<Self>> {
+        let earlier = previous.map(|previous| held.eras(previous));
+        if let Some((_, floor)) = held.floor() {
+            let find = || earlier.as_ref().map_or(Ok(None), |eras| eras.manifest_of(floor.era()));
+            if held.blocks().warm(archive, find)? != Some(floor.id()) {
+                return Ok(None);
+            }
+        }
+        let mut so_far = held.log_alone();
+        *so_far.state_mut() = State::default();
+        previous.into_iter().for_each(|previous| so_far.state_mut().set(previous.standing()));
+        let (comparison, facts) = (held.compare(archive, previous)?, Facts::new(held.keys(), held.fleet()));
+        let (log, first_lacked) = (held.log_alone(), comparison.first_sealed());
+        let (positions, indexes, archived) = Default::default();
+        Ok(Some(Vouched {
+            held,
+            log,
+            archive,
+            earlier,
+            comparison,
+            first_lacked,
+            so_far,
+            facts,
+            positions,
+            indexes,
+            archived,
+        }))
+    }
+
+    /// Adds whole shifts and ticks to the era. After `false`, the era must be dropped.
+    pub fn add(&mut self, era: &mut EraWriter<'_>, group: &[Pack], source: Source) -> Result<bool> {
+        self.archive.require_wanted()?;
+        for pack in group {
+            let (Some(position), Some(branch)) = (self.find(pack, source)?, self.extend_chain(pack)) else {
+                return Ok(false);
+            };
+            self.indexes.extend(position.map(|position| (position, self.positions.len())));
+            self.positions.push(position);
+            let mut noted = self.facts.begin_pack(pack);
+            era.push_visiting(pack, branch, |index, item| {
+                noted = std::mem::replace(&mut noted, Ok(())).and_then(|()| self.facts.add(index, item));
+            })?;
+            noted?;
+            let facts = self.facts.packs.last().expect("it has begun");
+            let is_forked = |seal: crate::suffix::Link| self.so_far.tips(seal.writer).len() > 1;
+            let is_unusual = |(_, mention): &(u32, Mention)| match mention {
+                Mention::Adoption(_) => true,
+                Mention::Keepers(_) => facts.seal.is_some_and(is_forked),
+                _ => false,
+            };
+            if facts.mentions.iter().any(is_unusual) {
+                return Ok(false);
+            }
+            facts.mentions.iter().try_for_each(|(_, mention)| register(&mut self.so_far, facts.seal, mention))?;
+        }
+        Ok(self.facts.schema <= PLAIN_SCHEMA.max(self.so_far.formats().schema()))
+    }
+
+    /// Where the log has a valid pack, if that is sealed. None if the log lacks its seal.
+    fn find(&self, pack: &Pack, source: Source) -> Result<Option<Option<LogPosition>>> {
+        let (position, is_verified) = match (seal_of(pack), source) {
+            (None, _) => (None, source == Source::Own),
+            (Some((writer, tip)), Source::Own) => (self.log.seal_position(writer, tip)?, true),
+            // Its frames may have been made anew, and no id covers its signature.
+            (Some((writer, tip)), Source::Peer) => {
+                let own = self.log.pack(writer, tip)?;
+                (own.as_ref().map(|own| own.position), own.is_some_and(|own| own.bytes == pack.bytes()))
+            }
+        };
+        let author = pack.seal().and_then(|seal| self.log.enrolment(seal.writer));
+        if pack.seal().is_some() && position.and(author).is_none() {
+            return Ok(None);
+        }
+        if !is_verified {
+            pack.check_may_travel()?;
+            pack.verify::<Error>(author, |_, _| Ok(()))?;
+        }
+        Ok(Some(position))
+    }
+
+    /// The branch that a pack goes on with. None if the era's chains have its seal already, lack the one before, or fork there.
+    fn extend_chain(&mut self, pack: &Pack) -> Option<u16> {
+        let Some((seal, tip)) = pack.seal().zip(pack.tip()) else { return Some(0) };
+        let (mut chain, branch) = match (self.so_far.chain(seal.writer), seal.previous_tip()) {
+            (None, None) => (Chain { branches: vec![Branch { parent: None, first: tip.number, tip }] }, 0),
+            (chain, previous) => (chain?.clone(), chain?.branch_ending_at(previous?)?),
+        };
+        chain.branches[branch].tip = tip;
+        self.so_far.state_mut().chains.insert(seal.writer, chain);
+        Some(branch as u16)
+    }
+
+    /// About how much memory it holds.
+    pub fn size_bytes(&self) -> usize {
+        self.facts.size_bytes() as usize
+    }
+
+    /// A view with the state as of the era's end, if each run's causes are in order and all its entries are new.
+    pub fn finish(mut self) -> Result<Option<Snapshot>> {
+        self.facts.sort();
+        if !(self.has_plans_in_order()? && self.has_named_entries()? && self.has_sound_lanes()?) {
+            return Ok(None);
+        }
+        let state = self.so_far.state_mut();
+        state.entries += self.facts.runs.iter().map(|run| u64::from(run.row.count())).sum::<u64>();
+        // With no index, it has taken a photo that was cited after it came for a wanted one.
+        for mention in self.facts.packs.iter().flat_map(|pack| &pack.mentions) {
+            if let (_, Mention::Photo(photo)) = mention {
+                state.wanted_photos.remove(*photo);
+            }
+        }
+        Ok(Some(self.so_far))
+    }
+
+    /// Whether the archive has this sealed item of the log before that spot of the new era.
+    fn is_before(&self, (position, item): (LogPosition, u32), spot: Spot) -> Result<bool> {
+        if position < self.first_lacked {
+            return Ok(true);
+        }
+        if let Some(index) = self.indexes.get(&position) {
+            return Ok((*index, item) < spot);
+        }
+        let known = self.archived.borrow().get(&position).copied();
+        let find = || Ok(self.log.seal_at(position)?.is_some_and(|seal| self.comparison.has(seal.writer, position)));
+        known.map_or_else(find, Ok).inspect(|is_archived| _ = self.archived.borrow_mut().insert(position, *is_archived))
+    }
+
+    fn has_plans_in_order(&self) -> Result<bool> {
+        let (mut known, mut logged) = (HashSet::<PlanId>::default(), Vec::new());
+        for mentions in self.facts.packs.iter().map(|pack| &pack.mentions) {
+            known.extend(
+                mentions.iter().filter_map(|(_, it)| if let Mention::Plan(it) = it { Some(*it) } else { None }),
+            );
+            for (_, mention) in mentions {
+                // A plan that the log lacks is below the floor.
+                if let Mention::CitedPlan(plan) = mention
+                    && known.insert(*plan)
+                    && self.log.holds(&crate::Missing::Plan(*plan)).known()?
+                {
+                    logged.push(*plan);
+                }
+            }
+        }
+        let Some(eras) = &self.earlier else { return Ok(logged.is_empty()) };
+        let found = self.held.blocks().warm(self.archive, || gather(logged.iter().map(|plan| eras.plan(*plan))))?;
+        Ok(found.iter().all(Option::is_some))
+    }
+
+    /// What a receipt names may stand anywhere in the era.
+    fn has_named_entries(&self) -> Result<bool> {
+        for (_, mention) in self.facts.packs.iter().flat_map(|pack| &pack.mentions) {
+            let Mention::NamedBasis(part, basis) = mention else { continue };
+            for entry in basis.positions() {
+                if !self.is_cause_before(self.log.find(part, *entry)?, (usize::MAX, 0))? {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// `logged` is where the log has the cause. This plant holds each cause, so one that the log lacks has been dropped.
+    fn is_cause_before(&self, logged: Option<RunPlace>, spot: Spot) -> Result<bool> {
+        logged.map_or(Ok(self.held.floor().is_some()), |place| self.is_before((place.position, place.item), spot))
+    }
+
+    fn has_sound_lanes(&self) -> Result<bool> {
+        let lanes = Vec::from_iter(self.facts.runs.chunk_by(|a, b| a.row.key() == b.row.key()));
+        let (keys, mut found) = (Vec::from_iter(lanes.iter().map(|lane| lane[0].row.key())), Vec::new());
+        self.log.probe(&keys, |lane, bucket| {
+            let runs = lanes[lane];
+            let lowest = runs.iter().map(|run| self.facts.parents(run).first().map_or(0, |it| it.height.0)).min();
+            let heights = lowest.unwrap_or(0)..=runs[runs.len() - 1].row.number() + limits::RUN_ENTRIES as u64;
+            found.extend(bucket.rows(heights)?.iter().filter(|row| row.position() >= self.log.floor_position()));
+            Ok(())
+        })?;
+        found.sort_unstable();
+        let mut logged = found.chunk_by_mut(|a: &Row, b| a.key() == b.key());
+        let mut unsure = Vec::new();
+        for runs in lanes {
+            let Some(rows) = logged.next().filter(|rows| rows[0].key() == runs[0].row.key()) else { return Ok(false) };
+            for run in runs {
+                for parent in self.facts.parents(run) {
+                    if !self.is_cause_before(self.find_parent(run, *parent, rows)?, run.place())? {
+                        return Ok(false);
+                    }
+                }
+            }
+            rows.sort_unstable_by_key(class);
+            for run in runs {
+                let from = &rows[rows.partition_point(|row| class(row) < class(&run.row))..];
+                let alike = &from[..from.partition_point(|row| class(row) == class(&run.row))];
+                if alike.len() > 1 && self.has_twin(run, alike.iter().map(RunPlace::of).collect())? {
+                    return Ok(false);
+                }
+                unsure.extend(self.may_have_dropped_twin(run).then_some(run));
+            }
+        }
+        let has_twins = || gather(unsure.iter().map(|run| self.has_dropped_twin(run)));
+        Ok(!self.held.blocks().warm(self.archive, has_twins)?.contains(&true))
+    }
+
+    /// `rows` are the log's for the lane, by height.
+    fn find_parent(&self, run: &RunFacts, parent: Position, rows: &[Row]) -> Result<Option<RunPlace>> {
+        let (height, print) = (parent.height.0, self.log.keys().print(&parent.id.0));
+        let higher = &rows[rows.partition_point(|row| row.number() < height)..];
+        let mut level = higher.iter().take_while(|row| row.number() == height);
+        match level.find(|row| Keys::same_id(row.print(), print)) {
+            None if higher.iter().any(|row| spans(row, &[parent])) => self.log.find(self.facts.part(run), parent),
+            row => Ok(row.map(RunPlace::of)),
+        }
+    }
+
+    /// Whether two of these runs of its lane have one writer and one header.
+    fn has_twin(&self, run: &RunFacts, places: Vec<RunPlace>) -> Result<bool> {
+        let runs = self.held.load(self.facts.part(run), &places)?;
+        Ok(HashSet::from_iter(runs.iter().map(|run| (run.writer(), run.header_bytes()))).len() < runs.len())
+    }
+
+    fn place_in_log(&self, run: &RunFacts) -> RunPlace {
+        RunPlace { position: self.positions[run.pack()].expect("a run's pack is sealed"), ..RunPlace::of(&run.row) }
+    }
+
+    /// False if its admission is remembered to have found all its entries new.
+    fn may_have_dropped_twin(&self, run: &RunFacts) -> bool {
+        let all_new_from = self.held.state().all_new_from;
+        self.held.floor().is_some() && all_new_from.is_none_or(|from| self.place_in_log(run).position.0 < from)
+    }
+
+    fn has_dropped_twin(&self, run: &RunFacts) -> Result<bool> {
+        let (height, mut alike) = (Height(run.row.first_height()), vec![self.place_in_log(run)]);
+        self.held.visit_old_at(self.facts.part(run), [height].into_iter(), |old| {
+            let is_alike = (old.run.first_height().0, Keys::header_print(self.held.keys().print_of(&old.run)));
+            alike.extend((is_alike == class(&run.row)).then(|| super::place_of(old)));
+        })?;
+        Ok(alike.len() > 1 && self.has_twin(run, alike)?)
+    }
+}
