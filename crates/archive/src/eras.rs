@@ -393,7 +393,7 @@ mod tests {
     use crate::manifest::Content;
     use crate::names::{self, ROW_SERIALS};
     use crate::table::TableWriter;
-    use crate::{Archive, MemoryPlace, Shape};
+    use crate::{Archive, Format, MemoryPlace, Shape};
 
     #[test]
     fn a_million_new_serial_numbers_cause_no_fetch_against_a_billion_old_ones() {
@@ -401,15 +401,15 @@ mod tests {
         let (place, shape) = (Arc::new(MemoryPlace::new(1)), Shape::default());
         let (archive, part) = (Archive::new(vec![place.clone()]), |serial: u64| format!("SN-{serial:010}"));
         let row = |first| (Name::of(&part(first)).key, names::row(vec![(0, ROW_SERIALS.min(OLD - first) as u32)]));
-        let names = TableWriter::new(&archive, shape, Vec::new())
+        let names = TableWriter::new(&archive, (shape, Format::Second), Vec::new())
             .write((0..OLD).step_by(ROW_SERIALS as usize).map(row))
             .unwrap();
-        let directory = TableWriter::new(&archive, shape, Vec::new()).finish().unwrap();
+        let directory = TableWriter::new(&archive, (shape, Format::Second), Vec::new()).finish().unwrap();
         let (spans, (fleet, standing)) = (vec![Span { first_era: 1, last_era: 1, directory, names }], <_>::default());
         let objects = Default::default();
         let manifest = Manifest::new(
             Content { fleet, era: 1, previous: None, shape, spans, merging: Vec::new(), standing, objects },
-            crate::Format::Second,
+            Format::Second,
             Vec::new(),
             Vec::new(),
         );

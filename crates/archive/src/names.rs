@@ -131,7 +131,7 @@ impl Manifest {
     /// claims some serials from each of these names on. That era reads as this one does, but nobody would attest it.
     pub fn claiming(&self, archive: &Archive, names: impl Iterator<Item = (String, u32)>) -> Result<Manifest> {
         let (archive, mut content) = (&archive.noting(None), (*self.content).clone());
-        let writer = || TableWriter::new(archive, self.shape(), Vec::new());
+        let writer = || TableWriter::new(archive, (self.shape(), self.format()), Vec::new());
         let claimed = writer().write(rows_from(names.map(|(first, count)| (Name::of(&first), count))))?;
         content.spans[0].names =
             table::merge(writer(), [content.spans[0].names, claimed].into_iter(), union, u64::MAX)?.0;

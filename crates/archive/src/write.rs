@@ -133,7 +133,7 @@ impl<'a> EraWriter<'a> {
     /// `root` is that of the same table in the original.
     fn table(&self, root: Option<BlockRef>) -> Result<TableWriter<'_>> {
         let patterns = self.original.as_ref().zip(root).map(|(original, root)| original.table(root));
-        Ok(TableWriter::new(&self.archive, self.shape, patterns.transpose()?.unwrap_or_default()))
+        Ok(TableWriter::new(&self.archive, (self.shape, self.format), patterns.transpose()?.unwrap_or_default()))
     }
 
     /// One of the two tables of the span that ends with this era.

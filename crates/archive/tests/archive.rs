@@ -322,7 +322,8 @@ fn the_sample_era_reads_and_is_written_again_to_the_byte() {
     let ((shape, standing), packs): ((Shape, Standing), Vec<bytes::Bytes>) = cbor::Codec::from_cbor(given).unwrap();
     let packs = Vec::from_iter(packs.into_iter().map(|bytes| Pack::parse(bytes, root().fleet()).unwrap()));
     let write = |archive: &Archive| {
-        let mut era = EraWriter::new(archive, root().fleet(), None, shape, Format::Third);
+        // With such pages, its patches are left in the volume.
+        let mut era = EraWriter::new(archive, root().fleet(), None, Shape { page_bytes: 600, ..shape }, Format::Third);
         packs.iter().for_each(|pack| era.push(pack, 0).unwrap());
         era.finish(standing.clone()).unwrap().id()
     };

@@ -14,7 +14,7 @@ fn merged_tables_of_any_depth_read_as_a_map_does() {
     for seed in 0..60 {
         let (rng, archive) = (&mut Rng::with_seed(seed), Archive::new(vec![Arc::new(MemoryPlace::new(seed))]));
         let shape = Shape { node_bytes: rng.u32(..200), object_bytes: rng.u32(..2000), ..Shape::default() };
-        let writer = || TableWriter::new(&archive, shape, Vec::new());
+        let writer = || TableWriter::new(&archive, (shape, crate::Format::Second), Vec::new());
         let (mut all, mut roots) = (BTreeMap::<_, Vec<u8>>::new(), Vec::new());
         for _ in 0..rng.usize(1..4) {
             let count = [0, 1, 30, 900][rng.usize(..4)];

@@ -1,8 +1,12 @@
 use super::node::NodeWriter;
 use crate::block::{Block, BlockRef, ObjectWriter};
 use crate::original::Pattern;
-use crate::{Archive, Result, Shape};
+use crate::{Archive, Format, Result, Shape};
 use twinlaw_history::cbor::Codec;
+
+/// From format 3 on, an index is this many times a leaf's size. A look-up expands a leaf, and mostly finds the few indexes decoded.
+/// Each level of them would cost a cold one a round trip.
+const LEAVES_IN_AN_INDEX: usize = 8;
 
 /// The nodes at one distance from the leaves. They have objects of their own, since a node names its children's objects.
 struct Level {
@@ -14,6 +18,7 @@ struct Level {
 pub(crate) struct TableWriter<'a> {
     pub(super) archive: &'a Archive,
     shape: Shape,
+    index_bytes: usize,
     levels: Vec<Level>,
     /// For the levels that have yet to begin, the next one last.
     patterns: Vec<Pattern>,
@@ -22,8 +27,9 @@ pub(crate) struct TableWriter<'a> {
 }
 
 impl<'a> TableWriter<'a> {
-    pub fn new(archive: &'a Archive, shape: Shape, patterns: Vec<Pattern>) -> Self {
-        TableWriter { archive, shape, levels: Vec::new(), patterns, resumed: None }
+    pub fn new(archive: &'a Archive, (shape, format): (Shape, Format), patterns: Vec<Pattern>) -> Self {
+        let index_bytes = shape.node_bytes as usize * if format >= Format::Third { LEAVES_IN_AN_INDEX } else { 1 };
+        TableWriter { archive, shape, index_bytes, levels: Vec::new(), patterns, resumed: None }
     }
 
     /// Goes on with a table, by opening the last node of each level again.
@@ -67,8 +73,9 @@ impl<'a> TableWriter<'a> {
 
     fn push_at(&mut self, level: usize, key: &[u8], value: &[u8]) -> Result<()> {
         // With two rows at least, each level is smaller than the one below it.
+        let full_bytes = if level == 0 { self.shape.node_bytes as usize } else { self.index_bytes };
         let node = &self.level(level).node;
-        if node.rows >= 2 && node.raw_bytes() >= self.shape.node_bytes as usize {
+        if node.rows >= 2 && node.raw_bytes() >= full_bytes {
             let closed = self.close(level, self.shape.object_bytes)?;
             self.push_above(level, closed)?;
         }

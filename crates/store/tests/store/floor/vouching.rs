@@ -28,7 +28,7 @@ fn the_log_vouches_for_packs_in_any_causal_order_and_for_no_era_that_lacks_a_cau
         let first = tablet(1).patches("A", &[old.last()], 40);
         let middle = first.entries().nth(7).unwrap().0;
         let (plan_id, plan) = plan("C1");
-        let named = entry::Named { part: "A".into(), basis: [first.last()].into_iter().collect() };
+        let named = entry::Named { part: "A".into(), basis: [first.last()].into_iter().collect(), written: false };
         let [mut one, mut other] = [tablet(1), tablet(5)];
         let parent = one.seal([first.clone()]);
         let next_seal = one.seal([tablet(1).patches("B", &[], 1)]);

@@ -1,0 +1,87 @@
+//! Archives a stopped plant's log into memory, and prints the processor time that it takes to write, attest and read eras.
+//!
+//! `era_cost DATA/store FLEET_ID FORMAT ERA_MIB log|scratch`. The last word says what checks the eras. The plant must have no floor,
+//! and its folder is not changed.
+
+use std::sync::Arc;
+use std::time::Instant;
+use twinlaw_archive::{Archive, Blocks, Eras, Format, Manifest, MemoryPlace, Proofs};
+use twinlaw_history::{Height, Pack};
+use twinlaw_store::{MemoryDisk, NewEra, Options, Overlay, RealDisk, Snapshot, Source, Store};
+
+type Outcome<T = ()> = Result<T, Box<dyn std::error::Error>>;
+
+/// Of this thread, which does all the work.
+fn cpu_s() -> f64 {
+    let stat = std::fs::read_to_string("/proc/thread-self/schedstat").expect("this is Linux");
+    stat.split(' ').next().and_then(|ns| ns.parse::<f64>().ok()).expect("it begins with a number") / 1e9
+}
+
+fn main() -> Outcome {
+    let args = Vec::from_iter(std::env::args().skip(1));
+    let [folder, fleet, format, era_mib, checker] = &args[..] else { return Err("see the top of its source".into()) };
+    let options = Options { has_heads: false, archive_disk_bytes: 0, ..Options::plant(fleet.parse()?, 1) };
+    let disk = Overlay::new(Arc::new(RealDisk::open(folder.as_ref())?));
+    let (held, began) = (Store::open(Arc::new(disk), options.clone())?.snapshot(), Instant::now());
+    let (place, format) = (Arc::new(MemoryPlace::new(1)), if format == "3" { Format::Third } else { Format::Second });
+    let (archive, mut last, mut spent_s) = (Archive::new(vec![place.clone()]), None::<Manifest>, [0.0; 2]);
+    loop {
+        let new_era = |source| NewEra {
+            archive: &archive,
+            previous: last.as_ref(),
+            shape: Default::default(),
+            format,
+            source,
+            held: (checker == "log").then_some(&held),
+            scratch: Arc::new(MemoryDisk::new(0)),
+            options: options.clone(),
+        };
+        let (before_s, comparison) = (cpu_s(), held.compare(&archive, last.as_ref())?);
+        if comparison.first_sealed() == held.position() {
+            break;
+        }
+        let packs = comparison.lacked(comparison.first_sealed()..held.position()).map(|pack| Ok(pack?.1));
+        let (era, written_s) = (new_era(Source::Own).write_up_to(era_mib.parse::<u64>()? << 20, packs)?, cpu_s());
+        assert_eq!(new_era(Source::Peer).write_again(&era)?.id(), era.id());
+        spent_s = [spent_s[0] + written_s - before_s, spent_s[1] + cpu_s() - written_s];
+        last = Some(era);
+    }
+    let (last, [writer_s, attester_s]) = (last.ok_or("the log is empty")?, spent_s);
+    let size_mb = |kinds: &[u8]| {
+        place.objects().values().filter(|it| kinds.contains(&it[0])).map(|it| it.len() as f64 / 1e6).sum::<f64>()
+    };
+    println!("{} entries, {:.0} MB of log, {} eras", held.entries(), held.log_bytes() as f64 / 1e6, last.era());
+    println!("writer {writer_s:.2} s, attester {attester_s:.2} s, in {:.1?}", began.elapsed());
+    let [volumes, books, tables] = [&b"vs"[..], b"bp", b"lim"].map(size_mb);
+    println!("MB: volumes {volumes:.0}, books {books:.0}, tables {tables:.0}");
+    read_lanes(&held, &archive, &last)
+}
+
+/// Each lane is read with the tables decoded, and nothing else at hand.
+fn read_lanes(held: &Snapshot, archive: &Archive, last: &Manifest) -> Outcome {
+    let mut parts = Vec::new();
+    for pack in held.scan() {
+        Pack::parse(pack?.1, last.fleet())?.skim(|_, part, _| parts.push(part.to_owned()))?;
+    }
+    parts.sort_unstable();
+    parts.dedup();
+    fastrand::Rng::with_seed(1).shuffle(&mut parts);
+    parts.truncate(300);
+    for proofs in [Proofs::Without, Proofs::With] {
+        let (mut spent_s, mut size_bytes, mut runs) = (0.0, 0, 0);
+        for part in &parts {
+            let blocks = Arc::new(Blocks::new(last.fleet(), 1 << 20, 64 << 20));
+            let eras = Eras::new(last.clone(), blocks.clone());
+            size_bytes += blocks.warm(archive, || eras.pages(part))?.iter().map(|it| it.0.size_bytes()).sum::<usize>();
+            let began = Instant::now();
+            let lane = blocks.warm(archive, || eras.lane(part, Height(0)..=Height(u64::MAX)))?;
+            for run in lane.runs() {
+                runs += usize::from(blocks.warm(archive, || eras.page(part, run.at, proofs))?.is_some());
+            }
+            spent_s += began.elapsed().as_secs_f64();
+        }
+        let [us, kb, runs] = [spent_s * 1e6, size_bytes as f64 / 1e3, runs as f64].map(|all| all / parts.len() as f64);
+        println!("a lane {proofs:?} proofs: {runs:.1} runs, {kb:.0} kB, {us:.0} us");
+    }
+    Ok(())
+}
