@@ -1,6 +1,7 @@
 //! A fuzz target for each parser, with valid seeds. `README.md` says what each one checks.
 
 mod disks;
+mod eras;
 mod exports;
 mod files;
 mod fixtures;
@@ -29,6 +30,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "run", run: values::run, seeds: values::run_seeds },
     Target { name: "seal", run: stencils::seal, seeds: stencils::seal_seeds },
     Target { name: "stencil", run: stencils::expand, seeds: stencils::expand_seeds },
+    Target { name: "era", run: eras::lane, seeds: eras::seeds },
     Target { name: "patches", run: text::patches, seeds: text::patch_seeds },
     Target { name: "order", run: text::order, seeds: text::order_seeds },
     Target { name: "csv", run: |input| files::convert("a.csv", input), seeds: files::csv_seeds },

@@ -8,7 +8,7 @@ use twinlaw_history::*;
 use twinlaw_laws::{State, parse_patches};
 
 /// Each piece is a run's entries. They are given several times, as a stencil needs.
-fn pack_of(input: &[u8]) -> Option<(Vec<Run>, Pack)> {
+pub fn pack_of(input: &[u8]) -> Option<(Vec<Run>, Pack)> {
     let header = Header { part: "P".into(), nonce: [1; 8], parents: Basis::default(), seen: Vec::new() };
     let start = RunBuilder::in_schema(PLAIN_SCHEMA, TABLETS[0].id(), &header);
     let run = |(_, entries)| Run::parse(TABLETS[0].id(), [start.bytes(), entries].concat().into()).ok();
