@@ -12,6 +12,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use twinlaw_history::Hash;
 
+/// A writer is up to two eras ahead of the attested one.
+const RECENT_MANIFESTS: usize = 3;
+
 /// A write goes to every place. A read takes the first that gives the right bytes, and asks last one that has just
 /// failed or that hangs. It is cheap to clone.
 #[derive(Clone)]
@@ -22,6 +25,7 @@ pub struct Archive {
     /// See [`Archive::accepting_loss`].
     pub(crate) accepts_loss: bool,
     is_called_off: Arc<AtomicBool>,
+    recent: Arc<Mutex<Vec<Manifest>>>,
     pub(crate) uploads: Option<Arc<Mutex<Uploads>>>,
 }
 
@@ -33,6 +37,7 @@ impl Archive {
             places: Watched::all(places),
             accepts_loss: false,
             is_called_off: Arc::default(),
+            recent: Arc::default(),
             uploads: None,
         }
     }
@@ -88,7 +93,22 @@ impl Archive {
     }
 
     pub fn manifest(&self, id: Hash) -> Result<Manifest> {
-        Manifest::parse(self.get(id)?)
+        Manifest::parse(self.get(id)?).inspect(|manifest| self.remember(manifest))
+    }
+
+    /// The same, but it may come from memory, and so does not show that any place still has it.
+    pub fn recent_manifest(&self, id: Hash) -> Result<Manifest> {
+        let known = self.recent.lock().iter().find(|known| known.id() == id).cloned();
+        known.map_or_else(|| self.manifest(id), Ok)
+    }
+
+    /// It keeps those of the latest eras, on which the next ones build.
+    pub(crate) fn remember(&self, manifest: &Manifest) {
+        let mut recent = self.recent.lock();
+        recent.retain(|known| known.id() != manifest.id());
+        recent.insert(0, manifest.clone());
+        recent.sort_by_key(|known| std::cmp::Reverse(known.era()));
+        recent.truncate(RECENT_MANIFESTS);
     }
 
     /// The blocks that could be read, and why another could not. Neighbours in an object take one request.

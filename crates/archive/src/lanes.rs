@@ -48,6 +48,7 @@ pub(crate) struct Lanes {
     records: [Vec<u8>; 2],
     /// Each with a lane that has it.
     terms: Vec<(Term, u32)>,
+    writers: HashMap<WriterId, Term>,
     /// The entries of each run that cites a plan, with its lane. Their terms must wait for the plans.
     citing: Vec<(u32, Box<[u8]>)>,
     other_bytes: usize,
@@ -56,7 +57,9 @@ pub(crate) struct Lanes {
 /// The same, by name and then by place.
 pub(crate) struct SortedLanes {
     lanes: Lanes,
-    pub parts: Vec<Box<str>>,
+    /// The parts' names end to end, and where each begins. Each term goes through them again.
+    names: String,
+    starts: Vec<usize>,
 }
 
 impl Lanes {
@@ -76,7 +79,8 @@ impl Lanes {
             self.numbers.insert(run.part().into(), lane);
             lane
         });
-        self.terms.push((TermKind::Writer.term(run.writer().0), lane));
+        let writer = self.writers.entry(run.writer()).or_insert_with_key(|writer| TermKind::Writer.term(writer.0));
+        self.terms.push((*writer, lane));
         if run.summary().plans.is_empty() {
             self.add_terms(lane, run.entry_bytes(), indexing);
         } else {
@@ -123,7 +127,12 @@ impl Lanes {
         self.terms.iter_mut().for_each(|(_, lane)| *lane = ranks[*lane as usize]);
         self.terms.sort_unstable();
         self.terms.dedup();
-        SortedLanes { lanes: self, parts: named.into_iter().map(|(part, _)| part).collect() }
+        let (mut names, mut starts) = (String::new(), vec![0]);
+        for (part, _) in named {
+            names.push_str(&part);
+            starts.push(names.len());
+        }
+        SortedLanes { lanes: self, names, starts }
     }
 }
 
@@ -131,6 +140,14 @@ impl Lanes {
 pub(crate) type Paged = Vec<usize>;
 
 impl SortedLanes {
+    fn part(&self, lane: usize) -> &str {
+        &self.names[self.starts[lane]..self.starts[lane + 1]]
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = &str> {
+        (0..self.starts.len() - 1).map(|lane| self.part(lane))
+    }
+
     /// Writes the pages, and gives for each entry that has a copy its page and its index there.
     pub fn write_book(
         &self,
@@ -191,7 +208,7 @@ impl SortedLanes {
             _ => copies[index].expect("a page has it").0,
         };
         let (mut built_on, mut indexes) = (Vec::new(), Vec::new());
-        for (lane, part) in entries.chunk_by(|a, b| a.lane == b.lane).zip(&self.parts) {
+        for (lane, part) in entries.chunk_by(|a, b| a.lane == b.lane).zip(self.parts()) {
             let prefix = [&[topic::LANE], part.as_bytes(), &[END_OF_NAME]];
             built_on.clear();
             built_on.extend(lane.iter().flat_map(|entry| &parents[entry.parents.clone()]));
@@ -232,7 +249,7 @@ impl SortedLanes {
         self.lanes.terms.iter().try_for_each(|(term, lane)| {
             key.truncate(1);
             key.extend_from_slice(&term.to_be_bytes());
-            key.extend_from_slice(self.parts[*lane as usize].as_bytes());
+            key.extend_from_slice(self.part(*lane as usize).as_bytes());
             add(&key)
         })
     }

@@ -85,11 +85,12 @@ impl TermKind {
 
 /// Adds all but the writer of a run, whose entries were checked when it was admitted.
 pub fn note_terms<'a>(entries: &'a [u8], indexing: Indexing<'_>, names: &mut HashSet<TermName<'a>>) {
-    let (mut r, mut stated) = (Reader::new(entries), Stated::default());
+    let (mut r, mut stated, mut last_gauge) = (Reader::new(entries), Stated::default(), None);
     let decode = |r: &mut Reader<'a>| Entry::decode(r).expect("history holds checked entries");
     while !r.is_done() {
         if let Some(measure) = Sketch::take(&mut r) {
             if let Some(gauge) = measure.gauge
+                && last_gauge.replace(gauge) != Some(gauge)
                 && names.insert((TermKind::Gauge, gauge.into()))
                 && matches!(indexing, Indexing::Plain(_))
             {

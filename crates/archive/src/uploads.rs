@@ -69,7 +69,8 @@ impl Archive {
     fn put_all(&self, objects: &[(Hash, Bytes)]) -> Result<()> {
         let put = |(object, bytes): &(Hash, Bytes), place: &Watched| {
             self.require_wanted()?;
-            place.get(*object).and_then(|_| place.settle(&name_of(*object))).or_else(|_| place.put(*object, bytes))
+            let kept = place.read_back(*object, bytes).and_then(|()| place.settle(&name_of(*object)));
+            kept.or_else(|_| place.put(*object, bytes))
         };
         let places = self.places.len();
         if !self.places.iter().all(|watched| watched.place.takes_calls_at_once()) {

@@ -289,7 +289,7 @@ impl<'a> EraWriter<'a> {
         let copies = lanes.write_book(ObjectWriter::new(pattern), (self.fleet, self.shape), &self.archive)?;
         let (mut rows, mut side_rows) = (std::mem::take(&mut self.directory), std::mem::take(&mut self.side_table));
         lanes.add_rows(&copies, &self.shifts, &mut rows);
-        let names = names::rows(lanes.parts.iter().map(|part| &**part));
+        let names = names::rows(lanes.parts());
         let names = self.table_of_span([era; 2], |span| span.names)?.write(names)?;
         let root = self.original.as_ref().map(Original::side_table).transpose()?;
         let side_table = self.table(root)?.write(side_rows.sorted())?;
@@ -338,7 +338,9 @@ impl<'a> EraWriter<'a> {
         let manifest = Manifest::new(content, self.format, adopted, Vec::from_iter(self.photos));
         let manifest = self.original.iter().fold(manifest, |own, original| original.manifest(own));
         self.archive.put(manifest.bytes().clone())?;
-        self.archive.written().map(|_| manifest)
+        self.archive.written()?;
+        self.archive.remember(&manifest);
+        Ok(manifest)
     }
 
     /// Eight spans of one size are merged once a ninth comes, so the newest eras, which most look-ups need, stay in small

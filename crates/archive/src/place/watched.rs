@@ -95,10 +95,19 @@ impl Watched {
     }
 
     pub fn get(&self, object: Hash) -> Result<Bytes> {
+        self.get_if(object, |bytes| hash(bytes) == object)
+    }
+
+    /// Fails unless the place gives these bytes, which are the object's. Comparing is much quicker than hashing.
+    pub fn read_back(&self, object: Hash, bytes: &Bytes) -> Result<()> {
+        self.get_if(object, |found| found == bytes).map(drop)
+    }
+
+    fn get_if(&self, object: Hash, is_sound: impl FnOnce(&Bytes) -> bool) -> Result<Bytes> {
         self.watch(|| {
             let name = name_of(object);
             let bytes = self.place.get(&name).map_err(self.failed(&name))?;
-            if hash(&bytes) != object {
+            if !is_sound(&bytes) {
                 return Err(self.damaged(object));
             }
             self.bad.lock().remove(&object);
@@ -123,6 +132,6 @@ impl Watched {
     pub fn put(&self, object: Hash, bytes: &Bytes) -> Result<()> {
         let name = name_of(object);
         self.watch(|| self.place.put(&name, bytes.clone()).map_err(self.failed(&name)))?;
-        self.get(object).map(drop)
+        self.read_back(object, bytes)
     }
 }

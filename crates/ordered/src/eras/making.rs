@@ -65,9 +65,15 @@ impl Plant {
         NewEra { archive, previous, shape, format, source, held: Some(held), scratch, options }
     }
 
+    /// As [`Plant::manifest`], mostly without a round trip.
+    fn recent_manifest(&self, archive: &Archive, era: EraId) -> Result<Manifest> {
+        self.manifest_from(era, |id| archive.recent_manifest(id))
+    }
+
     /// None if there is nothing to write.
     pub(crate) fn write_era(&self, archive: &Archive, writing: Writing) -> Result<Option<Written>> {
-        let (held, base) = (self.store().snapshot(), writing.base.map(|era| self.manifest(archive, era)).transpose()?);
+        let (held, base) =
+            (self.store().snapshot(), writing.base.map(|era| self.recent_manifest(archive, era)).transpose()?);
         let comparison = held.compare(archive, base.as_ref())?;
         let left = writing.left.map_or(Ok(Vec::new()), |object| self.left_packs(archive, &comparison, object));
         // That plant offers them again, and must not hold up the eras of all.
@@ -154,7 +160,7 @@ impl Plant {
         known: &[EraId],
         lines: &Option<BTreeSet<EraId>>,
     ) -> Result<Attested> {
-        let sought = self.manifest(archive, sought)?;
+        let sought = self.recent_manifest(archive, sought)?;
         if let Some(lines) = lines {
             let is_followed = |era: &EraId| Ok(self.era_among(archive, &sought, era.number)? == Some(*era));
             if !lines.iter().map(is_followed).collect::<Result<Vec<_>>>()?.contains(&true) {
@@ -171,7 +177,7 @@ impl Plant {
         if next.format() > Format::allowed_by(held.formats()) {
             return Ok(Attested::Not);
         }
-        let previous = trusted.map(|era| self.manifest(archive, era)).transpose()?;
+        let previous = trusted.map(|era| self.recent_manifest(archive, era)).transpose()?;
         let again = self.new_era((archive, &held), previous.as_ref(), next.shape(), Source::Peer);
         Ok(match again.write_again(&next) {
             Ok(again) if again.id() == next.id() => Attested::Same((&next).into()),
@@ -183,7 +189,7 @@ impl Plant {
 
     /// The last era before `sought` that is known, or comes before one that is.
     fn last_trusted(&self, archive: &Archive, sought: &Manifest, known: &[EraId]) -> Result<Option<EraId>> {
-        let latest = known.iter().max().map(|era| self.manifest(archive, *era)).transpose()?;
+        let latest = known.iter().max().map(|era| self.recent_manifest(archive, *era)).transpose()?;
         let Some(latest) = latest else { return Ok(None) };
         for number in (1..=latest.era().min(sought.era().saturating_sub(1))).rev() {
             let theirs = self.era_among(archive, sought, number)?;

@@ -97,9 +97,17 @@ impl Archiving {
 impl Plant {
     /// The manifest of an era that plants have signed.
     fn manifest(&self, archive: &Archive, era: EraId) -> Result<Manifest> {
+        self.manifest_from(era, |id| archive.manifest(id))
+    }
+
+    fn manifest_from(
+        &self,
+        era: EraId,
+        fetch: impl FnOnce(twinlaw_history::Hash) -> twinlaw_archive::Result<Manifest>,
+    ) -> Result<Manifest> {
         let manifest = match self.store().snapshot().floor() {
             Some((_, floor)) if floor.id() == era.manifest => floor.clone(),
-            _ => archive.manifest(era.manifest)?,
+            _ => fetch(era.manifest)?,
         };
         if (manifest.era(), manifest.fleet()) != (era.number, self.identity().fleet()) {
             return Err(
