@@ -236,9 +236,10 @@ impl PlantCore {
                 .filter(|(task, _)| !eras.turns.needs(*task, facts.floor))
                 .for_each(|(_, leash)| leash.0.store(true, Relaxed));
             let base = eras.turns.base(facts.floor);
-            let covered = report.covered.filter(|(era, _)| *era == base && facts.now_ms >= eras.writes_from_ms);
+            let covered = report.covered.filter(|_| facts.now_ms >= eras.writes_from_ms);
+            let covered = covered.and_then(|reported| eras.turns.covered(facts, reported, config.era_bytes()));
             let is_free = eras.making.is_none() && places.is_some();
-            let task = is_free.then(|| eras.turns.next(facts, covered.map(|(_, position)| position))).flatten();
+            let task = is_free.then(|| eras.turns.next(facts, covered)).flatten();
             let attested = base.filter(|_| self.judges_eras()).and_then(|era| eras.turns.sufficient(facts, era));
             let (unrivalled, leap) = (eras.turns.unrivalled(facts), self.leap_in_view(&mut eras, facts));
             let is_founding = self.replica.is_ready() && base.is_none() && self.why_the_fleet_may_have_eras().is_none();

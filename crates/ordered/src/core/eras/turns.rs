@@ -59,6 +59,8 @@ pub(super) struct Turns {
     signed: Vec<Certificate>,
     /// Those that it has written on top of the attested one, each with what another plant had left for it.
     written: Vec<(Written, Option<Hash>)>,
+    /// The attested era, if this plant wrote it.
+    own_attested: Option<Written>,
     /// Since when an era has been due, and no plant was seen to write one.
     neglected_ms: Option<u64>,
 }
@@ -130,6 +132,7 @@ impl Turns {
         let done = attested.as_ref().map(|it| it.era);
         if let Some(era) = done.filter(|_| done != self.attested()) {
             let own = self.written.iter().position(|(it, _)| it.era == era);
+            self.own_attested = own.map(|index| self.written[index].0);
             self.written.drain(..own.map_or(self.written.len(), |index| index + 1));
             (self.words.own.is_writer, self.neglected_ms) = (own.is_some(), None);
         }
@@ -185,7 +188,22 @@ impl Turns {
         }
     }
 
-    /// `covered` is the position before which the base has all of the log, if the base is held.
+    /// The position before which the base has the log's sealed packs, if the base is held. `reported` is what the last round
+    /// found for the era that was the base then. A round takes many round trips. So once `era_bytes` of the log follow a writer's
+    /// own era, the writer goes on without one.
+    pub fn covered(
+        &self,
+        facts: &Facts<'_>,
+        reported: (Option<EraId>, LogPosition),
+        era_bytes: u64,
+    ) -> Option<LogPosition> {
+        let end = self.written.last().map(|(it, _)| *it).or(self.own_attested).map(|it| it.end);
+        let is_due = end.is_some_and(|end| facts.position.0 >= end.0 + era_bytes);
+        let own = self.own_attested.filter(|_| is_due).map(|it| (Some(it.era), it.end));
+        [reported].into_iter().chain(own).find(|(era, _)| *era == self.base(facts.floor)).map(|(_, position)| position)
+    }
+
+    /// See [`Turns::covered`].
     pub fn next(&mut self, facts: &Facts<'_>, covered: Option<LogPosition>) -> Option<Task> {
         let to_write = covered.filter(|_| self.can_attest(facts)).and_then(|covered| self.to_write(facts, covered));
         self.neglected_ms = to_write.map(|_| self.neglected_ms.unwrap_or(facts.now_ms));
