@@ -7,10 +7,10 @@ use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_archive::{
-    Archive, Attestation, Certificate, EraId, EraWriter, Fault, MemoryPlace, Place, ReadOnly, Search,
+    Archive, Attestation, Certificate, EraId, EraWriter, Fault, Format, MemoryPlace, Place, ReadOnly, Search,
 };
 use twinlaw_history::cbor::Writer;
-use twinlaw_history::{Item, Pack, PackBuilder, Role};
+use twinlaw_history::{Formats, Item, Pack, PackBuilder, Role};
 use twinlaw_runtime::folder::Archived;
 use twinlaw_runtime::{ArchiveStatus, Archiving, Contents, Provenance, WorkList};
 use twinlaw_sim::{NodeId, Site, World};
@@ -216,30 +216,59 @@ fn any_three_plants_go_on_with_eras_and_two_of_a_larger_fleet_do_not() {
 
 #[test]
 fn an_era_whose_book_lacks_a_hold_is_not_attested_and_does_not_stop_the_next() {
+    [false, true].into_iter().for_each(offer_false_eras);
+}
+
+fn finalise(world: &mut World, plant: NodeId) {
+    let file = crate::hard_cases::decree(&world.root().clone(), Formats::FINALISED.decree());
+    world.import(plant, &file).unwrap();
+}
+
+#[test]
+fn eras_have_format_3_only_once_the_fleet_is_finalised_and_a_line_with_both_formats_reads_whole() {
+    let (mut world, plants @ [plant, ..]) = fleet::<3>();
+    work(&mut world, plant, "A", 40);
+    let earlier = archive(&mut world, plant);
+    finalise(&mut world, plant);
+    work(&mut world, plant, "B", 80);
+    let (later, places) = (archive(&mut world, plant), Archive::new(vec![world.places()[0].clone()]));
+    let formats = [&earlier, &later].map(|status| places.manifest(status.manifest.unwrap()).unwrap().format());
+    assert!(formats == [Format::Second, Format::Third] && later.floor_era > earlier.era + 8, "{later:?}");
+    assert_level(&mut world, &plants, &["A-0", "A-39", "B-0", "B-79"]);
+}
+
+fn offer_false_eras(is_finalised: bool) {
     let (mut world, plants @ [plant, .., rogue]) = fleet_with::<4>(&[0, 1], 1 << 20);
+    is_finalised.then(|| finalise(&mut world, plant));
     work(&mut world, plant, "A", 3);
     let store = world.replica(rogue).store();
     let packs = Vec::from_iter(store.snapshot().scan().map(|pack| pack.unwrap().1));
     let places = Archive::new(world.places().iter().map(|place| place.clone() as Arc<dyn Place>).collect());
-    let (scratch, options, fleet) = (Arc::new(MemoryDisk::new(0)), store.options().clone(), world.root().fleet());
-    let new = NewEra {
-        archive: &places,
-        previous: None,
-        shape: <_>::default(),
-        format: twinlaw_archive::Format::Third,
-        source: Source::Own,
-        held: None,
-        scratch,
-        options,
+    let (options, fleet) = (store.options().clone(), world.root().fleet());
+    let write = |format| {
+        let (scratch, options, shape) = (Arc::new(MemoryDisk::new(0)), options.clone(), <_>::default());
+        let new = NewEra {
+            archive: &places,
+            previous: None,
+            shape,
+            format,
+            source: Source::Own,
+            held: None,
+            scratch,
+            options,
+        };
+        new.write(packs.iter().cloned().map(Ok)).unwrap()
     };
-    let true_one = new.write(packs.iter().cloned().map(Ok)).unwrap();
+    let true_one = write(Format::allowed_by(store.snapshot().formats()));
+    // The earlier release could not read it.
+    let too_new = (!is_finalised).then(|| (write(Format::Third), false));
     let mut writer = EraWriter::new(&places, fleet, None, true_one.shape(), true_one.format());
     let has_no_run = |pack: &Pack| pack.items().unwrap().iter().all(|item| item.run().is_none());
     let packs = packs.into_iter().map(|bytes| Pack::parse(bytes, fleet).unwrap());
     packs.filter(has_no_run).for_each(|pack| writer.push(&pack, 0).unwrap());
     let false_one = writer.finish(true_one.standing().clone()).unwrap();
 
-    for (manifest, is_attested) in [(false_one, false), (true_one, true)] {
+    for (manifest, is_attested) in too_new.into_iter().chain([(false_one, false), (true_one, true)]) {
         let (era, mut word) = (EraId::from(&manifest), Vec::new());
         let signed = Certificate { era, attestations: vec![Attestation::new(world.identity(rogue), era); 3] };
         let (mut w, none) = (Writer::new(&mut word), None::<u64>);
