@@ -13,6 +13,7 @@ use sha2::{Digest, Sha256};
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 use std::{fs, io};
 use subtle::ConstantTimeEq;
@@ -56,19 +57,46 @@ pub struct Listed {
 }
 
 /// The token that a call began with. A call can last for minutes, so it is checked again before the call has any effect.
-#[derive(Debug, Clone)]
-pub(crate) enum Pass {
-    Owner(Arc<OwnersToken>, TokenHash),
-    Named(PathBuf),
+pub(crate) type Pass = Arc<Grant>;
+
+/// What a token's file said when it was read. All calls with that token share one, so a tick looks at the file once for them all.
+#[derive(Debug)]
+pub(crate) struct Grant {
+    pub caller: Caller,
+    source: Source,
+    /// A check has found the file changed or gone, so the next call reads it again.
+    is_outdated: AtomicBool,
 }
 
-impl Authority for Pass {
+#[derive(Debug)]
+enum Source {
+    Owner(Arc<OwnersToken>, TokenHash),
+    /// The token's file, and when that had last been changed.
+    Named(PathBuf, SystemTime),
+}
+
+impl Grant {
+    fn is_valid(&self) -> io::Result<bool> {
+        match &self.source {
+            Source::Owner(owner, hash) => Ok(owner.is(hash)),
+            Source::Named(file, changed_at) if fs::metadata(file)?.modified()? == *changed_at => Ok(true),
+            Source::Named(file, _) => {
+                self.is_outdated.store(true, Relaxed);
+                Ok(read(file)? == self.caller)
+            }
+        }
+    }
+}
+
+impl Authority for Grant {
     fn check(&self) -> Result<(), Error> {
-        let is_valid = match self {
-            Pass::Owner(owner, hash) => owner.is(hash),
-            Pass::Named(file) => file.try_exists().map_err(|cause| unreadable(&cause))?,
+        let refusal = match self.is_valid() {
+            Ok(true) => return Ok(()),
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => unreadable(&cause),
+            _ => Error::new(Code::Unauthorized, "this call's token has been removed"),
         };
-        if is_valid { Ok(()) } else { Err(Error::new(Code::Unauthorized, "this call's token has been removed")) }
+        self.is_outdated.store(true, Relaxed);
+        Err(refusal)
     }
 }
 
@@ -117,8 +145,8 @@ pub enum TokenError {
 pub struct Tokens {
     folder: PathBuf,
     owner: Arc<OwnersToken>,
-    /// The named tokens that have been used, each with when its file had last been changed.
-    known: Mutex<HashMap<PathBuf, (SystemTime, Caller)>>,
+    /// The tokens that have been used.
+    known: Mutex<HashMap<TokenHash, Pass>>,
 }
 
 fn hash(token: &[u8]) -> TokenHash {
@@ -156,20 +184,36 @@ impl Tokens {
         self.folder.join(format!("{METRICS_PREFIX}{}", hex::encode(hash(token))))
     }
 
-    /// Only hashes are compared or looked up, so the time taken says nothing about any token.
-    pub(crate) async fn caller(&self, token: &[u8]) -> Result<(Caller, Pass), Error> {
+    /// What the token could do at the last look at its file. The caller must [check](Authority::check) that before its call
+    /// has any effect or any answer.
+    pub(crate) fn remembered(&self, token: &[u8]) -> Option<Pass> {
+        self.known.lock().get(&hash(token)).filter(|pass| !pass.is_outdated.load(Relaxed)).cloned()
+    }
+
+    /// What the token may do now. Only hashes are compared or looked up, so the time taken says nothing about any token.
+    pub(crate) async fn pass(&self, token: &[u8]) -> Result<Pass, Error> {
+        if let Some(pass) = self.remembered(token).filter(|pass| pass.check().is_ok()) {
+            return Ok(pass);
+        }
+        self.known.lock().remove(&hash(token));
+        let (caller, source) = Box::pin(self.look_up(token)).await?;
+        let pass = Arc::new(Grant { caller, source, is_outdated: AtomicBool::new(false) });
+        self.known.lock().insert(hash(token), pass.clone());
+        Ok(pass)
+    }
+
+    async fn look_up(&self, token: &[u8]) -> Result<(Caller, Source), Error> {
         let given = hash(token);
         if self.owner.is(&given) {
-            return Ok((
-                Caller { name: OWNER.into(), access: Access::Owner, may: Vec::new() },
-                Pass::Owner(self.owner.clone(), given),
-            ));
+            let caller = Caller { name: OWNER.into(), access: Access::Owner, may: Vec::new() };
+            return Ok((caller, Source::Owner(self.owner.clone(), given)));
         }
         let mut detail = "this is not one of the node's tokens";
         for path_of in [Tokens::path, Tokens::metrics_path] {
-            let file = path_of(self, token);
-            match self.named_caller(file.clone()).await {
-                Ok(caller) => return Ok((caller, Pass::Named(file))),
+            let (file, path) = (path_of(self, token), path_of(self, token));
+            let load = move || io::Result::Ok((fs::metadata(&path)?.modified()?, read(&path)?));
+            match tokio::task::spawn_blocking(load).await.unwrap_or_else(|ended| Err(ended.into())) {
+                Ok((changed_at, caller)) => return Ok((caller, Source::Named(file, changed_at))),
                 Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(unreadable(&cause)),
                 Err(_) if file.with_extension(SUSPENDED).exists() => {
                     detail =
@@ -179,20 +223,6 @@ impl Tokens {
             }
         }
         Err(Error::new(Code::Unauthorized, detail))
-    }
-
-    /// Another thread would cost as much as an order does, so a token that is in use gets only a look at its file.
-    async fn named_caller(&self, path: PathBuf) -> io::Result<Caller> {
-        let changed = |path: &Path| fs::metadata(path)?.modified();
-        let known = self.known.lock().get(&path).cloned();
-        if let Some((_, caller)) = known.filter(|(at, _)| changed(&path).is_ok_and(|now| now == *at)) {
-            return Ok(caller);
-        }
-        self.known.lock().remove(&path);
-        let load = move || io::Result::Ok((changed(&path)?, read(&path)?, path));
-        let (at, caller, path) = tokio::task::spawn_blocking(load).await??;
-        self.known.lock().insert(path, (at, caller.clone()));
-        Ok(caller)
     }
 
     /// Makes a token. This is the only time that it is known.
@@ -293,11 +323,11 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let (tokens, new) = (tokens_in(scratch.path()), b"another long token");
         let old = tokens.owner.data.api_token().unwrap();
-        let (_, begun) = tokens.caller(old.as_bytes()).await.unwrap();
+        let begun = tokens.pass(old.as_bytes()).await.unwrap();
         fs::write(&tokens.owner.file, new).unwrap();
-        assert!(tokens.caller(old.as_bytes()).await.is_err() && begun.check().is_err());
+        assert!(tokens.pass(old.as_bytes()).await.is_err() && begun.check().is_err());
         fs::remove_file(&tokens.owner.file).unwrap();
-        assert_eq!(tokens.caller(new).await.unwrap().0.access, Access::Owner);
+        assert_eq!(tokens.pass(new).await.unwrap().caller.access, Access::Owner);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use super::Api;
 use super::download::Download;
 use super::end_mark::EndMark;
 use super::problem::{Answer, Problem};
-use crate::tokens::{Access, Caller, Pass};
+use crate::tokens::{Access, Caller};
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, header};
@@ -32,9 +32,10 @@ const METRICS: &str = "/metrics";
 /// Reads that say how the node is doing, and show none of the history.
 const OBSERVING: [&str; 4] = [METRICS, "/openapi.json", "/v1/progress", "/v1/status"];
 
-/// Lets a request through with its [`Caller`] and [`Pass`]. Any method but GET and HEAD counts as a write.
+/// Lets a request through with its [`Caller`] and [`Pass`](crate::tokens::Pass). Any method but GET and HEAD counts as a write.
 pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Next) -> Answer<Response> {
-    let (caller, pass) = caller(&api, request.headers()).await?;
+    let pass = api.tokens.pass(token(request.headers())?).await?;
+    let caller = pass.caller.clone();
     let is_read = request.method().is_safe() || POSTED_READS.contains(&request.uri().path());
     if !is_read {
         require(&caller, Access::ReadWrite)?;
@@ -61,13 +62,12 @@ pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Ne
     Ok(response.map(|body| Body::new(Download::new(body, pass))))
 }
 
-pub(crate) async fn caller(api: &Api, headers: &HeaderMap) -> Answer<(Caller, Pass)> {
+pub(crate) fn token(headers: &HeaderMap) -> Answer<&[u8]> {
     let credentials = headers.get(header::AUTHORIZATION).map(|value| value.as_bytes());
-    let token = match credentials.and_then(|credentials| credentials.split_at_checked("Bearer ".len())) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case(b"Bearer ") => token.trim_ascii(),
-        _ => return Err(Problem::new(Code::Unauthorized, "send `Authorization: Bearer` with the node's API token")),
-    };
-    Ok(api.tokens.caller(token).await?)
+    match credentials.and_then(|credentials| credentials.split_at_checked("Bearer ".len())) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case(b"Bearer ") => Ok(token.trim_ascii()),
+        _ => Err(Problem::new(Code::Unauthorized, "send `Authorization: Bearer` with the node's API token")),
+    }
 }
 
 pub(crate) fn require(caller: &Caller, access: Access) -> Answer<()> {

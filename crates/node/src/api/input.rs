@@ -78,10 +78,6 @@ pub(crate) struct Upload<const LIMIT: usize> {
 }
 
 impl<const LIMIT: usize> Upload<LIMIT> {
-    pub fn size_bytes(&self) -> usize {
-        self.bytes.len()
-    }
-
     /// Refused if the call's token has been removed while the body came, or waited for a thread.
     pub fn bytes(&self) -> Answer<&[u8]> {
         self.pass.check()?;
@@ -104,14 +100,26 @@ impl<const LIMIT: usize> FromRequest<Api> for Upload<LIMIT> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, api: &Api) -> Answer<Self> {
+        Upload::receive(Arriving::from_request(request, api).await?, api).await
+    }
+}
+
+/// The bytes, with no further check of the token.
+impl<const LIMIT: usize> AsRef<[u8]> for Upload<LIMIT> {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl<const LIMIT: usize> Upload<LIMIT> {
+    pub async fn receive(mut body: Arriving, api: &Api) -> Answer<Self> {
         let too_large = || Problem::new(Code::TooLarge, format!("the body is past the limit of {LIMIT} bytes"));
         let busy = || Problem::new(Code::Busy, "too many large bodies are being received");
         let charge = |bytes: usize| api.body_bytes.clone().try_acquire_many_owned(bytes as u32).map_err(|_| busy());
-        let size = request.body().size_hint();
+        let size = body.body.size_hint();
         if size.lower() > LIMIT as u64 {
             return Err(too_large());
         }
-        let mut body = Arriving::from_request(request, api).await?;
         let most = size.exact().map_or(LIMIT, |declared| declared as usize);
         let (mut bytes, mut charged) = (Vec::new(), charge(0)?);
         while let Some(chunk) = body.next_chunk().await? {
@@ -137,6 +145,7 @@ impl<const LIMIT: usize> FromRequest<Api> for Upload<LIMIT> {
 pub(crate) struct Arriving {
     body: Body,
     pass: Pass,
+    is_checked_later: bool,
     crowding: Arc<Crowding>,
     began: Instant,
     size_bytes: u64,
@@ -148,13 +157,26 @@ impl FromRequest<Api> for Arriving {
     async fn from_request(request: Request, api: &Api) -> Answer<Self> {
         let (mut head, body) = request.into_parts();
         let pass = head.extensions.remove().expect("only a call with a token has its body read");
-        Ok(Arriving { body, pass, crowding: api.crowding.clone(), began: Instant::now(), size_bytes: 0 })
+        Ok(Arriving::new(api, pass, body))
     }
 }
 
 impl Arriving {
+    pub fn new(api: &Api, pass: Pass, body: Body) -> Arriving {
+        let (crowding, began) = (api.crowding.clone(), Instant::now());
+        Arriving { body, pass, is_checked_later: false, crowding, began, size_bytes: 0 }
+    }
+
+    /// Spares the looks at the token's file, for a small body whose token is checked before it has any effect.
+    pub fn checked_later(self, is_checked_later: bool) -> Arriving {
+        Arriving { is_checked_later, ..self }
+    }
+
     /// The next bytes; none at the end.
     pub async fn next_chunk(&mut self) -> Answer<Option<Bytes>> {
+        if self.is_checked_later && self.body.is_end_stream() {
+            return Ok(None);
+        }
         let stalled = |detail| Problem::new(Code::Stalled, detail);
         let frame = tokio::select! {
             biased;
@@ -167,7 +189,9 @@ impl Arriving {
         let frame = frame.map_err(|cause| Problem::bad_input(format!("the body is incomplete: {cause}")))?;
         let chunk = frame.map(|frame| frame.into_data().unwrap_or_default());
         self.size_bytes += chunk.as_ref().map_or(0, Bytes::len) as u64;
-        self.pass.check()?;
+        if !self.is_checked_later {
+            self.pass.check()?;
+        }
         Ok(chunk)
     }
 }

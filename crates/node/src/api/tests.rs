@@ -166,3 +166,16 @@ async fn the_limit_on_a_head_is_exact_however_it_is_read() {
         assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{padding}: {answer}");
     }
 }
+
+#[tokio::test]
+async fn a_token_that_has_just_been_used_orders_nothing_and_learns_nothing_once_it_is_removed() {
+    let hold = r#"{"key":"k2","by":"q","steps":[{"kind":"hold","part":"B","ref":"H","text":"t"}]}"#;
+    for body in [hold, "{"] {
+        let plant = Plant::start().await;
+        plant.hold(1).await;
+        plant.api.tokens.remove("erp").unwrap();
+        let answer = plant.ask("POST /v1/orders", body).await;
+        assert!(answer.starts_with("HTTP/1.1 401"), "{answer}");
+        assert!(plant.api.runtime.replica().reading("B", &twinlaw_runtime::At::Latest).is_err());
+    }
+}

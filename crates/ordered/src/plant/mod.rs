@@ -25,4 +25,5 @@ pub use overlay::Plant;
 pub use tick::{TickInput, TickOutput, Touch, Warmed};
 
 pub(crate) use folded::FoldedLane;
+pub(crate) use order::Authorities;
 pub(crate) use revocation::Revoking;

@@ -17,9 +17,24 @@ pub const ORDER_BYTES_MAX: usize = 16 << 20;
 
 /// What an order was sent under, and can be withdrawn while the order waits.
 pub trait Authority: std::fmt::Debug + Send + Sync {
-    /// The tick that judges the order asks this, and so does the queue while it is held up, so it must be quick.
-    /// An error is the order's answer.
+    /// A tick asks this once for all its orders under one authority, and so does the queue while they are held up. It must be
+    /// quick. An error is each order's answer.
     fn check(&self) -> Result<()>;
+}
+
+/// What each authority has answered. It serves only for orders that came before it was made.
+#[derive(Default)]
+pub(crate) struct Authorities(Vec<(Arc<dyn Authority>, Result<()>)>);
+
+impl Authorities {
+    pub fn check(&mut self, order: &WaitingOrder) -> Result<()> {
+        let Some(authority) = &order.authority else { return Ok(()) };
+        let asked = self.0.iter().position(|(asked, _)| Arc::ptr_eq(asked, authority)).unwrap_or_else(|| {
+            self.0.push((authority.clone(), authority.check()));
+            self.0.len() - 1
+        });
+        self.0[asked].1.clone()
+    }
 }
 
 /// A well-formed order that has no receipt yet. A clone is cheap.
@@ -92,10 +107,6 @@ impl WaitingOrder {
 
     pub(crate) fn came_at(self, came_ms: u64) -> WaitingOrder {
         WaitingOrder { came_ms, ..self }
-    }
-
-    pub(crate) fn check_authority(&self) -> Result<()> {
-        self.authority.iter().try_for_each(|authority| authority.check())
     }
 
     pub(crate) fn is_abandoned(&self) -> bool {

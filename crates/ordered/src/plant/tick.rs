@@ -4,7 +4,7 @@ use super::Copies;
 use super::bench::{Bench, Handles, Judged, Trial};
 use super::budget::is_cold;
 use super::order::key_reused;
-use super::{Answer, Decision, WaitingOrder};
+use super::{Answer, Authorities, Decision, WaitingOrder};
 use crate::Plant;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -98,6 +98,7 @@ enum Pending {
 struct Batch<'a> {
     room: twinlaw_replica::replica::room::Room,
     bench: Bench<'a>,
+    authorities: Authorities,
     snapshot: &'a Snapshot,
     unused_keys: BTreeMap<KeyId, LogPosition>,
     warmed: &'a [Arc<Warmed>],
@@ -164,7 +165,7 @@ impl Batch<'_> {
     /// With the error of a `cold` try, it does without the archive. A dropped hold's retry is then written again, and the
     /// laws take the two for one.
     fn decide(&mut self, waiting: &WaitingOrder, cold: Option<Error>) -> Result<Pending> {
-        waiting.check_authority()?;
+        self.authorities.check(waiting)?;
         let order = &waiting.order;
         if let Some((answer, runs)) = self.written.get(&order.key_id()) {
             let is_same = answer.order == order.id();
@@ -277,6 +278,7 @@ impl Plant {
             previous,
             bench: Bench::new(self, &input, snapshot.clone(), handles).after(previous),
             snapshot: &snapshot,
+            authorities: Authorities::default(),
             unused_keys: input.warmed.iter().flat_map(|warmed| &warmed.unused_keys).copied().collect(),
             warmed: &input.warmed,
             releases_stopped: input.releases_stopped,

@@ -1,11 +1,12 @@
 //! Orders. They do not pass the router's layers, so each is checked and timed here.
 
-use crate::api::input::{NoQuery, Query, Upload};
+use crate::api::input::{Arriving, NoQuery, Query, Upload};
 use crate::api::problem::{Answer, Problem};
 use crate::api::{Api, access, limits, work};
-use crate::tokens::Access;
-use axum::extract::{FromRequest, Request, State};
-use axum::http::Method;
+use crate::tokens::{Access, Pass};
+use axum::body::HttpBody;
+use axum::extract::{Request, State};
+use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
@@ -48,24 +49,34 @@ pub(super) async fn answer(api: &Api, request: Request) -> Response {
     response
 }
 
-async fn order(api: &Api, mut request: Request) -> Answer<Json<Receipt>> {
-    let (caller, pass) = access::caller(api, request.headers()).await?;
-    access::require(&caller, Access::SomeSteps)?;
-    if request.uri().query().is_some() {
-        let _: NoQuery = Query::of(request.uri())?;
-    }
-    request.extensions_mut().insert(pass.clone());
-    let body = Upload::<ORDER_BYTES_MAX>::from_request(request, api).await?;
-    // An ordinary order is parsed in less time than a change of threads would take.
-    let is_ordinary = body.size_bytes() <= limits::FREE_BODY_BYTES;
-    let parse = move || {
-        let order = WaitingOrder::parse(body.bytes()?, &caller.name)?;
-        access::require_steps(&caller, &order).map(|()| order)
+/// An ordinary order costs no look at its token's file, since the tick that decides it looks once for all its orders.
+async fn order(api: &Api, request: Request) -> Answer<Json<Receipt>> {
+    let (head, body) = request.into_parts();
+    let token = access::token(&head.headers)?;
+    let is_ordinary = body.size_hint().exact().is_some_and(|size| size <= limits::FREE_BODY_BYTES as u64);
+    let pass = match api.tokens.remembered(token).filter(|_| is_ordinary) {
+        Some(pass) => pass,
+        None => api.tokens.pass(token).await?,
     };
-    let order = if is_ordinary { parse()? } else { Box::pin(api.writes.run(move |_| parse())).await? };
+    let body = Arriving::new(api, pass.clone(), body).checked_later(is_ordinary);
+    let answer = order_under(api, &pass, &head.uri, body).await;
+    if answer.is_err() {
+        // Whoever has a removed token is told nothing else.
+        api.tokens.pass(token).await?;
+    }
+    answer
+}
+
+async fn order_under(api: &Api, pass: &Pass, uri: &Uri, body: Arriving) -> Answer<Json<Receipt>> {
+    access::require(&pass.caller, Access::SomeSteps)?;
+    if uri.query().is_some() {
+        let _: NoQuery = Query::of(uri)?;
+    }
+    let body = Upload::<ORDER_BYTES_MAX>::receive(body, api).await?;
+    let order = parse(api, pass, body).await?;
     // If the client hangs up, this future is dropped and `client` with it.
     let (client, (reply, answer)) = (Arc::new(()), work::reply());
-    api.runtime.submit(order.clone().for_client(&client).under(Arc::new(pass)), reply);
+    api.runtime.submit(order.clone().for_client(&client).under(pass.clone()), reply);
     let answer = answer.await?;
     let may_be_undone = answer.is_repeat && answer.decision.answer.is_accepted();
     let mut undone = Vec::new();
@@ -75,6 +86,16 @@ async fn order(api: &Api, mut request: Request) -> Answer<Json<Receipt>> {
         |Problem(error): &Problem| format!("this plant cannot tell whether the order still holds: {}", error.detail());
     undone.extend(doubt.as_ref().map(cannot_tell));
     Ok(Json(Receipt { answer, undone, unsure: doubt.is_some() }))
+}
+
+async fn parse(api: &Api, pass: &Pass, json: impl AsRef<[u8]> + Send + 'static) -> Answer<WaitingOrder> {
+    // An ordinary order is parsed in less time than a change of threads would take.
+    let (is_ordinary, pass) = (json.as_ref().len() <= limits::FREE_BODY_BYTES, pass.clone());
+    let parse = move || {
+        let order = WaitingOrder::parse(json.as_ref(), &pass.caller.name)?;
+        access::require_steps(&pass.caller, &order).map(|()| order)
+    };
+    if is_ordinary { parse() } else { Box::pin(api.writes.run(move |_| parse())).await }
 }
 
 /// Adds a sentence for each step that does not hold now. The other plants are heard first, since they may bring a hold.

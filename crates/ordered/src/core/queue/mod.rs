@@ -21,6 +21,7 @@ pub(super) use pressure::Pressure;
 pub(super) use warming::preload;
 
 use super::{OrderAnswer, Reply};
+use crate::plant::Authorities;
 use crate::{WaitingOrder, Warmed};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -246,6 +247,7 @@ impl Queue {
     pub fn drop_abandoned(&mut self, now_ms: u64) {
         if now_ms >= self.look_ms {
             self.look_ms = now_ms + PARKED_LOOK_MS;
+            let mut authorities = Authorities::default();
             for ticket in self.held_up.clone() {
                 let Entry { submitted: Submitted { order, .. }, stage, .. } = &self.entries[&ticket];
                 if *stage == Stage::Warming {
@@ -253,7 +255,7 @@ impl Queue {
                 }
                 if order.is_abandoned() && !order.is_hold() {
                     self.remove(ticket);
-                } else if let Err(error) = order.check_authority() {
+                } else if let Err(error) = authorities.check(order) {
                     self.remove(ticket).answer(Err(error));
                 }
             }
