@@ -33,6 +33,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "era", run: eras::lane, seeds: eras::seeds },
     Target { name: "patches", run: text::patches, seeds: text::patch_seeds },
     Target { name: "order", run: text::order, seeds: text::order_seeds },
+    Target { name: "order_lines", run: text::order_lines, seeds: text::order_lines_seeds },
     Target { name: "csv", run: |input| files::convert("a.csv", input), seeds: files::csv_seeds },
     Target { name: "qif", run: |input| files::convert("a.qif", input), seeds: files::qif_seeds },
     Target { name: "dfq", run: |input| files::convert("a.dfq", input), seeds: files::dfq_seeds },

@@ -55,6 +55,26 @@ pub fn order(input: &[u8]) -> Option<()> {
     Some(())
 }
 
+/// The first byte is the size of the pieces in which the rest arrives. That must make no difference to its lines.
+pub fn order_lines(input: &[u8]) -> Option<()> {
+    let (piece_bytes, text) = input.split_first()?;
+    let (mut lines, mut found) = (twinlaw_runtime::OrderLines::default(), Vec::new());
+    for piece in text.chunks(usize::from(*piece_bytes) + 1).map(bytes::Bytes::copy_from_slice).map(Some).chain([None]) {
+        lines.feed(piece);
+        found.extend(std::iter::from_fn(|| lines.take()));
+    }
+    let expected = (1..).zip(text.split(|byte| *byte == b'\n')).filter(|(_, line)| !line.trim_ascii().is_empty());
+    let expected =
+        expected.map(|(number, line)| (number, (line.len() <= twinlaw_runtime::ORDER_BYTES_MAX).then_some(line)));
+    assert!(found.iter().map(|(number, line)| (*number, line.as_deref().ok())).eq(expected));
+    found.iter().all(|(_, line)| line.as_ref().is_ok_and(|it| WaitingOrder::parse(it, "api").is_ok())).then_some(())
+}
+
+pub fn order_lines_seeds() -> Vec<Vec<u8>> {
+    let lines = Vec::from_iter(orders().iter().map(|order| order.replace('\n', " ")));
+    [("\0", "\n"), ("a", "\r\n\r\n")].map(|(size, end)| (size.to_owned() + &lines.join(end)).into_bytes()).into()
+}
+
 pub fn order_seeds() -> Vec<Vec<u8>> {
     orders().iter().map(|order| order.replace(r#""key":"k"#, r#""min_copies":1,"key":"new"#).into_bytes()).collect()
 }

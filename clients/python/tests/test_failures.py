@@ -18,7 +18,7 @@ import pytest
 from launcher import NodeProcess
 from test_client import node, twinlaw
 
-from twinlaw import Client, Problem, Undone, types
+from twinlaw import Client, Problem, SomeFailed, Undone, types
 
 HOLD: types.Step = {"kind": "hold", "part": "P", "ref": "H", "text": "crack"}
 Answering = Callable[[BaseHTTPRequestHandler, bytes], None]
@@ -171,6 +171,57 @@ def test_an_order_goes_round_under_its_key_and_waits_as_long_as_each_plant_says(
         with pytest.raises(Problem, match="stopping"):
             Client([a], "token", retry_s=20).order([HOLD], key="k", by="q")
         assert waits == [7] * 3
+
+
+def holds(*keys: str) -> list[types.Order]:
+    return [{"key": key, "by": "q", "steps": [HOLD | {"part": key}]} for key in keys]
+
+
+def streaming(calls: list[list[str]], *answers: object) -> Answering:
+    """Gives these answers to the first lines, and then breaks off."""
+
+    def answer(call: BaseHTTPRequestHandler, body: bytes) -> None:
+        calls.append([json.loads(line)["key"] for line in body.splitlines()])
+        lines = "".join(json.dumps(it) + "\n" for it in answers).encode() + b'{"line":'
+        send(call, 200, {"Transfer-Encoding": "chunked"}, b"%x\r\n%s\r\n" % (len(lines), lines))
+
+    return answer
+
+
+def test_only_the_orders_that_one_plant_has_not_settled_go_to_the_next() -> None:
+    calls: list[list[str]] = []
+    counts: list[int] = []
+    first, second = ({"receipt": {"verdict": verdict}} for verdict in ["rejected", "accepted"])
+    busy, bad = ({"problem": {"status": status, "code": "code", "detail": "so"}} for status in [503, 400])
+    with (
+        server(streaming(calls, first, busy, bad, first)) as a,
+        server(streaming(calls, second, second)) as b,
+        pytest.raises(SomeFailed, match=r"1 of 5 .* index 2") as raised,
+    ):
+        Client([a, b], "token").orders(iter(holds(*"vwxyz")), progress=counts.append)
+    verdicts = [it["verdict"] for it in raised.value.outcomes if not isinstance(it, Exception)]
+    assert (calls, counts) == ([list("vwxyz"), list("wz")], [1, 2, 3, 4, 5])
+    assert verdicts == ["rejected", "accepted", "rejected", "accepted"]
+
+
+def test_orders_go_singly_to_a_plant_that_takes_no_streams_and_none_passes_a_refused_one(waits: list[float]) -> None:
+    calls: list[tuple[str, Any]] = []
+    unknown = (404, {"code": "no-such-call", "detail": "there is no such call"})
+    with server(scripted(calls, "a", unknown, ACCEPTED, STOPPING, unknown, ACCEPTED)) as a:
+        assert len(Client([a], "token").orders(holds(*"xyz"))) == 3
+    sent = ["".join(json.loads(line)["key"] for line in body.splitlines()) for _, body in calls]
+    assert (sent, waits) == (["xyz", "x", "y", "yz", "y", "z"], [7])
+
+
+def test_many_orders_reach_a_real_plant_in_several_batches(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("twinlaw.batches.BATCH_BYTES", 10_000)
+    twinlaw(tmp_path, "init fleet")
+    with node(tmp_path, "plant") as plant:
+        parts = [f"SN-{number}" for number in range(500)]
+        assert [list(answer["bases"]) for answer in plant.orders(holds(*parts))] == [[part] for part in parts]
+        plant.order([{"kind": "lift", "part": "SN-7", "hold": "H"}], key="lift", by="q")
+        with pytest.raises(SomeFailed, match=r"1 of 500 .* index 7: .* lifted"):
+            plant.orders(holds(*parts))
 
 
 def test_only_what_is_safe_to_repeat_is_repeated(waits: list[float]) -> None:

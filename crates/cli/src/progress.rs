@@ -33,6 +33,13 @@ fn showing<T>(describe: impl Fn() -> Option<String> + Sync, work: impl FnOnce() 
     })
 }
 
+/// Call it before printing anything while progress is shown.
+pub fn clear_line() {
+    if io::stderr().is_terminal() {
+        let _ = write!(io::stderr(), "{CLEAR_LINE}");
+    }
+}
+
 fn describe(Progress { stage, done, total }: &Progress) -> String {
     (done * 100).checked_div(*total).map_or_else(|| stage.clone(), |percent| format!("{stage}: {percent}%"))
 }

@@ -15,6 +15,7 @@
 
 mod core;
 mod eras;
+mod order_lines;
 mod plant;
 mod recall;
 
@@ -25,8 +26,9 @@ pub use eras::{
     Archiving, DISK_BUDGET_BYTES, DISK_BUDGET_BYTES_MIN, DOUBT_NOTE, PlaceStatus, STAND_IN, first_lacked,
     why_it_may_cover,
 };
+pub use order_lines::OrderLines;
 pub use plant::{
-    Answer, Authority, Copies, Decision, ORDER_BYTES_MAX, Plant, SiteCount, TickInput, TickOutput, Touch, WaitingOrder,
-    Warmed,
+    Answer, Authority, Copies, Decision, ORDER_BYTES_MAX, OrderStream, Plant, SiteCount, TickInput, TickOutput, Touch,
+    WaitingOrder, Warmed,
 };
 pub use recall::{Blocking, DryRun, DryRunRest, DryRunShare, ListedRecall, Reached, StatusChange, Sweep, Swept};

@@ -137,6 +137,11 @@ impl Error {
         self.is_below_floor
     }
 
+    /// Whether the cause lies with the node, so that the same request may succeed later or at another.
+    pub fn may_pass(&self) -> bool {
+        self.status() >= 500
+    }
+
     pub fn retry_after_ms(&self) -> Option<u64> {
         (self.kind.status() == 503).then_some(self.retry_after_ms)
     }

@@ -2,6 +2,6 @@
 
 from . import types
 from .client import Client
-from .errors import Problem, Undone
+from .errors import Problem, SomeFailed, Undone
 
-__all__ = ["Client", "Problem", "Undone", "types"]
+__all__ = ["Client", "Problem", "SomeFailed", "Undone", "types"]

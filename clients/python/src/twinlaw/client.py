@@ -7,16 +7,18 @@ import os
 import ssl
 import tempfile
 import warnings
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from email.message import Message
 from pathlib import Path
 from typing import Any, Literal, Self, Unpack, cast
 from urllib.parse import urlencode
 
-from .errors import Undone
+from .batches import Batch, in_batches, submit_one
+from .errors import Outcome, SomeFailed
 from .failover import Failover, Repeat
 from .node import Node
+from .progress import counting
 from .types import (
     Changes,
     DryRun,
@@ -24,6 +26,7 @@ from .types import (
     Listing,
     Loaded,
     LoadMode,
+    Order,
     OrderAnswer,
     PartStatus,
     Patch,
@@ -138,14 +141,22 @@ class Client:
         body = _given(
             key=key, by=by, steps=list(steps), min_copies=min_copies, min_sites=min_sites, allow_stale=allow_stale
         )
+        return self._failover.run(Repeat.ANYWHERE, lambda node: submit_one(node, json.dumps(body).encode()))
 
-        def submit(node: Node) -> OrderAnswer:
-            answer = cast(OrderAnswer, json.loads(node.call("POST", "/v1/orders", _encoded(body)).body))
-            if "undone" in answer:
-                raise Undone(answer)
-            return answer
+    def orders(self, orders: Iterable[Order], *, progress: Callable[[int], None] | None = None) -> list[OrderAnswer]:
+        """Submits many orders, far faster than one at a time. Each is decided alone, and each part's orders in turn.
 
-        return self._failover.run(Repeat.ANYWHERE, submit)
+        An order that is bad or `Undone` stops no other, and `SomeFailed` is raised at the end. After any other error, it is
+        safe to submit them all again. `progress` is told how many have been answered. Without it, a terminal shows that.
+        """
+        outcomes: list[Outcome] = []
+        with counting("orders answered", progress) as count_one:
+            for lines in in_batches(orders):
+                outcomes += self._failover.run(Repeat.ANYWHERE, Batch(lines, count_one).submit)
+        answers = [it for it in outcomes if not isinstance(it, Exception)]
+        if len(answers) < len(outcomes):
+            raise SomeFailed(outcomes)
+        return answers
 
     def dry_run(self, steps: Iterable[Step], *, key: str = "a dry run", by: str = "a dry run") -> DryRun:
         """Writes nothing, and gives every blocker of an order, or each status that it would change."""

@@ -30,3 +30,18 @@ class Undone(Exception):
     def __str__(self) -> str:
         remedy = "send it again later, or to another plant" if self.answer.get("unsure") else "use a new key"
         return f"this is the receipt of an earlier order, and {'; '.join(self.answer['undone'])}: {remedy}"
+
+
+Outcome = OrderAnswer | Problem | Undone
+
+
+class SomeFailed(Exception):
+    """Some of many orders got an error, or are repeats that no longer hold. `outcomes` has one item for each order."""
+
+    def __init__(self, outcomes: list[Outcome]) -> None:
+        super().__init__(outcomes)
+        self.outcomes = outcomes
+
+    def __str__(self) -> str:
+        failed = [(index, it) for index, it in enumerate(self.outcomes) if isinstance(it, Exception)]
+        return f"{len(failed)} of {len(self.outcomes)} orders failed, first the one at index {failed[0][0]}: {failed[0][1]}"

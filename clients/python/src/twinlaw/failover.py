@@ -45,7 +45,7 @@ class Failover:
             try:
                 result = attempt(self._nodes[index])
             except (OSError, Problem, Undone) as error:
-                if repeat is Repeat.NEVER or (wait_s := _wait_after(error)) is None:
+                if repeat is Repeat.NEVER or (wait_s := wait_after(error)) is None:
                     raise
                 due_at[index] = time.monotonic() + wait_s
                 soonest = min(due_at.values())
@@ -57,7 +57,7 @@ class Failover:
                 return result
 
 
-def _wait_after(error: OSError | Problem | Undone) -> float | None:
+def wait_after(error: OSError | Problem | Undone) -> float | None:
     """How long to leave the node alone. None if neither a wait nor another plant would help."""
     match error:
         case Problem(status=503):

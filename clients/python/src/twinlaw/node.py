@@ -8,7 +8,7 @@ import shutil
 import socket
 import ssl
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from email.message import Message
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from typing import BinaryIO, NamedTuple
@@ -51,22 +51,33 @@ class Node:
     ) -> Message:
         """Writes the answer to an empty file, and gives its headers. It raises unless the answer is whole."""
         mark = secrets.token_hex(16).encode()
-        usual = {
-            "Authorization": f"Bearer {self._token}".encode(),
-            "Content-Type": b"application/json",
-            "Twinlaw-End": mark,
-        }
+        with self._answering(method, target, body, {"Twinlaw-End": mark} | (headers or {})) as response:
+            shutil.copyfileobj(response, file, 1 << 20)
+            _require_whole(response, file, mark)
+            return response.headers
+
+    def lines(self, target: str, lines: Sequence[bytes]) -> Iterator[bytes]:
+        """Posts JSON Lines, and gives a line in answer to each as that comes."""
+        with self._answering("POST", target, b"\n".join(lines), {"Content-Type": b"application/jsonl"}) as response:
+            for _ in lines:
+                if not (line := response.readline()).endswith(b"\n"):
+                    raise ConnectionError(CUT_SHORT)
+                yield line
+
+    @contextlib.contextmanager
+    def _answering(
+        self, method: str, target: str, body: bytes | None, headers: dict[str, bytes]
+    ) -> Iterator[HTTPResponse]:
+        usual = {"Authorization": f"Bearer {self._token}".encode(), "Content-Type": b"application/json"}
         try:
             with self._connected() as connection:
-                connection.request(method, self._path(target), body, usual | (headers or {}))
+                connection.request(method, self._path(target), body, usual | headers)
                 with connection.getresponse() as response:
                     if response.length is None and not response.chunked:
                         raise ConnectionError("the answer does not say how long it is, so it may have been cut short")
                     if response.status != 200:
                         raise _error_in(response)
-                    shutil.copyfileobj(response, file, 1 << 20)
-                    _require_whole(response, file, mark)
-                    return response.headers
+                    yield response
         except HTTPException as cut:
             raise ConnectionError(CUT_SHORT) from cut
 

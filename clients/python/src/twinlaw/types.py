@@ -146,6 +146,15 @@ class FileOptions(TypedDict, total=False):
     utc_offset: str
 
 
+class Order(TypedDict):
+    key: str
+    by: str
+    steps: list[Step]
+    min_copies: NotRequired[int]
+    min_sites: NotRequired[int]
+    allow_stale: NotRequired[bool]
+
+
 class OrderAnswer(TypedDict):
     order: str
     verdict: Literal["accepted", "rejected"]

@@ -9,6 +9,7 @@ pub mod enrolling;
 pub mod exchange;
 pub mod founding;
 mod grounds;
+mod order_lines;
 pub mod ordering;
 mod places;
 pub mod reading;
@@ -104,13 +105,16 @@ impl Format {
     }
 }
 
+/// A file, or standard input for `-`.
+fn open_input(path: &Path) -> std::io::Result<Box<dyn Read>> {
+    Ok(if path == "-" { Box::new(std::io::stdin()) } else { Box::new(std::fs::File::open(path)?) })
+}
+
 /// A whole file, or standard input for `-`.
 fn read_input(path: &Path) -> Result<Vec<u8>> {
     let reading = || {
-        let source: Box<dyn Read> =
-            if path == "-" { Box::new(std::io::stdin()) } else { Box::new(std::fs::File::open(path)?) };
         let mut bytes = Vec::new();
-        source.take(MAX_JSON_LINES_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+        open_input(path)?.take(MAX_JSON_LINES_BYTES as u64 + 1).read_to_end(&mut bytes)?;
         ensure!(bytes.len() <= MAX_JSON_LINES_BYTES, "it is past the limit of {} MiB", MAX_JSON_LINES_BYTES >> 20);
         Ok(bytes)
     };

@@ -1,7 +1,7 @@
 //! Submitting an order.
 
 use super::recalls::{read_parts, text_of};
-use super::{No, Target, dry_run, number, read_input, short_ids};
+use super::{No, Target, dry_run, number, order_lines, read_input, short_ids};
 use crate::client::Client;
 use crate::output::{self, counted, items, words};
 use crate::progress;
@@ -15,18 +15,23 @@ use twinlaw_history::{Basis, Height};
 use twinlaw_runtime::ORDER_BYTES_MAX;
 
 /// The most parts, and the most gauges and lots, that one order is warned about.
-const DOUBTS_MAX: usize = 20;
+pub(super) const DOUBTS_MAX: usize = 20;
 /// A lane as low as this may have only rejected orders with the same mistake. So many of an order's are read to see.
 const SHORT_HEIGHT: Height = Height(65);
+/// An order's own submission and receipt are at heights 1 and 2 of a lane that was empty.
+pub(super) const AFTER_A_FIRST_ORDER: Height = Height(3);
 const TRAILS_MAX: usize = 100;
 
-/// Submit an order to a plant. Exits 0 only if it is accepted
+/// Submit an order to a plant, or a file of orders. Exits 0 only if each is accepted
 #[derive(clap::Args)]
 pub struct Order {
     #[command(flatten)]
     target: Target,
     /// The order as JSON, or - for standard input
     file: PathBuf,
+    /// The file has an order on each line [default: if its name ends in .jsonl or .ndjson]
+    #[arg(long, conflicts_with_all = ["parts", "dry_run"])]
+    lines: bool,
     /// Repeat its steps, which name no part, for each part in this file: one a line, or what `parts` or `uses` saved
     #[arg(long, value_name = "FILE")]
     parts: Option<PathBuf>,
@@ -40,7 +45,16 @@ pub struct Order {
 
 impl Order {
     pub fn run(self) -> Result<()> {
+        let is_named_so = self.file.extension().is_some_and(|it| it == "jsonl" || it == "ndjson");
+        if self.lines || (is_named_so && self.parts.is_none() && !self.dry_run) {
+            return order_lines::run(&self.target, &self.file);
+        }
         let (node, mut order) = (self.target.connect()?, read_input(&self.file)?);
+        let values = serde_json::Deserializer::from_slice(&order).into_iter::<serde::de::IgnoredAny>();
+        ensure!(
+            values.take(2).flatten().count() < 2,
+            "the file has several orders: put each on a line, and give --lines without --parts or --dry-run"
+        );
         if let Some(path) = &self.parts {
             let parts = read_parts(path)?;
             order = for_each_part(&order, &parts)?;
@@ -99,11 +113,10 @@ pub fn describe_receipt(answer: &Value) -> Vec<String> {
 }
 
 /// A hold or a void is accepted whatever it names, so a mistyped name would leave the real part free unnoticed.
-fn doubts(node: &Client, order: &twinlaw_laws::Order, bases: &Value) -> Vec<String> {
-    // The order's own submission and receipt are at heights 1 and 2.
+pub(super) fn doubts(node: &Client, order: &twinlaw_laws::Order, bases: &Value) -> Vec<String> {
     let mut trails_left = TRAILS_MAX;
     let was_empty = |part: &&str| match words(&bases[part]).parse::<Basis>().map(|basis| basis.next_height()) {
-        Ok(Height(3)) => true,
+        Ok(AFTER_A_FIRST_ORDER) => true,
         Ok(next) if next <= SHORT_HEIGHT && trails_left > 0 => {
             trails_left -= 1;
             has_only(node, part, order).unwrap_or(false)

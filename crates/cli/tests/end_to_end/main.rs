@@ -25,6 +25,7 @@ mod links;
 mod mistakes;
 mod openapi;
 mod operating;
+mod order_streams;
 mod paging;
 mod parts;
 mod recalls;

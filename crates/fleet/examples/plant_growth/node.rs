@@ -97,7 +97,7 @@ impl<'a> Node<'a> {
                 Answer::Waiting { .. } | Answer::Later => self.blocked.push(order),
                 Answer::Failed(error) => bail!(error),
                 Answer::Cold => self.ready.push(order.for_tick(true)),
-                Answer::OutOfTouch => bail!("the core alone asks for {answer:?}"),
+                Answer::OutOfTouch | Answer::Behind(_) => bail!("the core alone asks for {answer:?}"),
             }
         }
         let Some(tick) = output.tick else { return Ok(None) };

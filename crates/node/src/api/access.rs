@@ -28,6 +28,8 @@ const POSTED_READS: [&str; 11] = [
 ];
 /// It changes nothing, but only a token that may write can have the whole history in one file.
 const SEND: &str = "/v1/send";
+/// Each of its orders is checked against the steps that the token may give.
+pub(crate) const ORDER_STREAM: &str = "/v1/order-stream";
 const METRICS: &str = "/metrics";
 /// Reads that say how the node is doing, and show none of the history.
 const OBSERVING: [&str; 4] = [METRICS, "/openapi.json", "/v1/progress", "/v1/status"];
@@ -38,7 +40,7 @@ pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Ne
     let caller = pass.caller.clone();
     let is_read = request.method().is_safe() || POSTED_READS.contains(&request.uri().path());
     if !is_read {
-        require(&caller, Access::ReadWrite)?;
+        require(&caller, if request.uri().path() == ORDER_STREAM { Access::SomeSteps } else { Access::ReadWrite })?;
     } else if request.uri().path() != METRICS {
         require(&caller, Access::ReadOnly)?;
     }

@@ -167,6 +167,11 @@ impl Arriving {
         Arriving { body, pass, is_checked_later: false, crowding, began, size_bytes: 0 }
     }
 
+    /// Whether the body has said that it has no more than this many bytes.
+    pub fn declares_at_most(&self, size_bytes: usize) -> bool {
+        self.body.size_hint().upper().is_some_and(|declared| declared <= size_bytes as u64)
+    }
+
     /// Spares the looks at the token's file, for a small body whose token is checked before it has any effect.
     pub fn checked_later(self, is_checked_later: bool) -> Arriving {
         Arriving { is_checked_later, ..self }

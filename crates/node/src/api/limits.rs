@@ -31,6 +31,14 @@ pub const GROWING_BODY_BYTES: usize = 2 << 20;
 pub const ANSWERS_BYTES: usize = 512 << 20;
 pub const FREE_ANSWER_BYTES: usize = 32 << 10;
 
+/// Streams of orders that are open at once.
+pub const ORDER_STREAMS: usize = 32;
+/// The orders that they have taken and not answered, and their bytes. Each stream has an equal share, or else one order.
+pub const STREAMED_ORDERS: usize = 4096;
+pub const STREAMED_BYTES: usize = 4 << 20;
+/// A stream ends once orders of this many bytes have been refused for now. The plant remembers their parts until then.
+pub const STREAM_REFUSED_BYTES: usize = 4 << 20;
+
 /// Threads for each kind of blocking work.
 pub const READ_THREADS: usize = 8;
 pub const RECALL_THREADS: usize = 4;

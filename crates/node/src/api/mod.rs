@@ -47,6 +47,8 @@ pub(crate) struct Shared {
     metrics: metrics::Metrics,
     body_bytes: Arc<Semaphore>,
     crowding: Arc<crowding::Crowding>,
+    /// A permit for each further stream of orders.
+    order_streams: Arc<Semaphore>,
     reads: Pool,
     /// A listing may have many lanes to fold.
     recalls: Pool,
@@ -73,6 +75,7 @@ impl Shared {
             metrics: metrics::Metrics::new(traffic),
             body_bytes: Arc::new(Semaphore::new(limits::BODIES_BYTES)),
             crowding: crowding::Crowding::new(connections_max()),
+            order_streams: Arc::new(Semaphore::new(limits::ORDER_STREAMS)),
             reads: Pool::new(&runtime, limits::READ_THREADS),
             recalls: Pool::new(&runtime, limits::RECALL_THREADS),
             tables: table::Tables::new(&runtime),

@@ -27,6 +27,10 @@ impl Problem {
         StatusCode::from_u16(self.0.status()).expect("each code has a real status")
     }
 
+    pub fn retry_after_s(&self) -> Option<u64> {
+        self.0.retry_after_ms().map(|wait_ms| wait_ms.div_ceil(1000).max(1))
+    }
+
     pub fn body(&self) -> serde_json::Value {
         serde_json::json!({
             "title": self.status().canonical_reason(),
@@ -45,13 +49,13 @@ impl<E: Into<Error>> From<E> for Problem {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let (status, body, Problem(error)) = (self.status(), self.body(), self);
+        let (status, body, retry_after_s, Problem(error)) = (self.status(), self.body(), self.retry_after_s(), self);
         if matches!(error.kind(), Code::Storage | Code::Damaged | Code::DiskFull) {
             tracing::error!(code = error.code(), detail = error.detail(), "a request failed");
         }
         let mut response = (status, [(header::CONTENT_TYPE, "application/problem+json")], Json(body)).into_response();
-        if let Some(wait_ms) = error.retry_after_ms() {
-            response.headers_mut().insert(header::RETRY_AFTER, wait_ms.div_ceil(1000).max(1).into());
+        if let Some(wait_s) = retry_after_s {
+            response.headers_mut().insert(header::RETRY_AFTER, wait_s.into());
         }
         if status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

@@ -176,6 +176,74 @@ async fn a_token_that_has_just_been_used_orders_nothing_and_learns_nothing_once_
         plant.api.tokens.remove("erp").unwrap();
         let answer = plant.ask("POST /v1/orders", body).await;
         assert!(answer.starts_with("HTTP/1.1 401"), "{answer}");
-        assert!(plant.api.runtime.replica().reading("B", &twinlaw_runtime::At::Latest).is_err());
+        assert!(!plant.has("B"));
     }
+}
+
+impl Plant {
+    /// Opens a stream of orders whose body comes in chunks.
+    async fn open_stream(&self) -> TcpStream {
+        let head = self
+            .request("POST /v1/order-stream", "close", "")
+            .replace("Content-Length: 0", "Transfer-Encoding: chunked");
+        let mut stream = TcpStream::connect(self.address).await.unwrap();
+        stream.write_all(head.as_bytes()).await.unwrap();
+        stream
+    }
+
+    fn has(&self, part: &str) -> bool {
+        self.api.runtime.replica().reading(part, &twinlaw_runtime::At::Latest).is_ok()
+    }
+}
+
+async fn send_chunk(stream: &mut TcpStream, text: &str) {
+    stream.write_all(format!("{:x}\r\n{text}\r\n", text.len()).as_bytes()).await.unwrap();
+}
+
+fn hold_line(part: &str) -> String {
+    format!(r#"{{"key":"{part}","by":"q","steps":[{{"kind":"hold","part":"{part}","ref":"H","text":"t"}}]}}"#) + "\n"
+}
+
+#[tokio::test]
+async fn a_stream_answers_before_its_body_ends_and_stops_once_its_token_is_removed() {
+    let plant = Plant::start().await;
+    let (mut stream, mut answered) = (plant.open_stream().await, Vec::new());
+    send_chunk(&mut stream, &hold_line("A")).await;
+    while !answered.ends_with(b"}}\n") {
+        answered.push(stream.read_u8().await.unwrap());
+    }
+    plant.api.tokens.remove("erp").unwrap();
+    send_chunk(&mut stream, &hold_line("B")).await;
+    let rest = rest_of(stream).await;
+    assert!([r#""line":2"#, "unauthorized", r#""stopped":true"#].iter().all(|it| rest.contains(it)), "{rest}");
+    assert_eq!(["A", "B"].map(|part| plant.has(part)), [true, false]);
+}
+
+#[tokio::test]
+async fn a_line_that_a_broken_connection_cut_is_no_order() {
+    let plant = Plant::start().await;
+    let mut stream = plant.open_stream().await;
+    send_chunk(&mut stream, &(hold_line("A") + hold_line("B").trim_end())).await;
+    while stream.read_u8().await.unwrap() != b'}' {}
+    stream.shutdown().await.unwrap();
+    rest_of(stream).await;
+    while plant.api.order_streams.available_permits() < limits::ORDER_STREAMS {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    plant.hold(1).await;
+    assert!(!plant.has("B"));
+}
+
+/// It lasts for [`limits::STALL_TIME`].
+#[tokio::test]
+async fn a_stream_whose_answers_are_not_read_stops_taking_lines_and_says_so() {
+    let plant = Plant::start().await;
+    let (mut stream, bad_lines) = (plant.open_stream().await, "?\n".repeat(1 << 19));
+    for _ in 0..32 {
+        send_chunk(&mut stream, &bad_lines).await;
+    }
+    send_chunk(&mut stream, &hold_line("A")).await;
+    send_chunk(&mut stream, "").await;
+    let answers = rest_of(stream).await;
+    assert!(answers.len() < 32 << 20 && answers.contains("the answers were not read") && !plant.has("A"));
 }

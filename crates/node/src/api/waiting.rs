@@ -172,6 +172,10 @@ impl Waiting {
         self.ask_for_a_look();
     }
 
+    pub async fn stopped(&self) {
+        self.stopped.wait().await;
+    }
+
     fn ask_for_a_look(&self) {
         self.news.lock().worth_a_look = true;
         self.look.notify_one();

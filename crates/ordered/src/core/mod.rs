@@ -96,6 +96,7 @@ impl PlantCore {
     }
 
     pub fn order(&mut self, order: WaitingOrder, reply: Reply<OrderAnswer>) {
+        let reply = queue::telling_its_stream(&order, reply);
         let checked = self.replica.require_ready().and_then(|()| self.replica.check_order(&order));
         match checked.and_then(|()| self.check_room(&order)) {
             Ok(()) => {

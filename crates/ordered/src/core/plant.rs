@@ -146,7 +146,9 @@ impl PlantCore {
         }
         let (plant, now_ms) = (&mut self.plant, self.now.steady_ms);
         plant.pressure.observe(plant.queue.asked(), 0, now_ms);
-        if let Some(wait_ms) = (!order.is_hold()).then(|| plant.pressure.refuse(now_ms)).flatten() {
+        // A stream's orders are few at a time, and go last.
+        let may_be_refused = !order.is_hold() && order.stream_line.is_none();
+        if let Some(wait_ms) = may_be_refused.then(|| plant.pressure.refuse(now_ms)).flatten() {
             let detail = "this plant gets more orders than it can decide: send this one again under its key";
             return Err(Error::new(Code::Busy, detail).lasting(wait_ms));
         }
@@ -211,6 +213,7 @@ impl PlantCore {
         self.plant.queue.drop_abandoned(now_ms);
         self.resume_releases();
         self.warm_queue();
+        self.load_for_streams();
         self.sift_joins();
         let plant = &mut self.plant;
         plant.pressure.observe_keepers(
@@ -387,6 +390,10 @@ impl PlantCore {
                 }
                 Answer::OutOfTouch => self.await_touch(submitted),
                 Answer::Later => self.plant.queue.put_back(submitted, false),
+                Answer::Behind(parts) => {
+                    submitted.order.take_turns_on(parts);
+                    self.plant.queue.put_back(submitted, false);
+                }
                 Answer::Cold => self.plant.queue.put_back(submitted, true),
                 Answer::Waiting { deferred, .. } if now_ms >= longest_wait(&submitted, &deferred).end => {
                     let what = if deferred.is_empty() { "still spreading" } else { "deferred (see the status)" };

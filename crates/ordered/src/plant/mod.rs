@@ -13,6 +13,7 @@ mod repeats;
 mod revocation;
 mod stamps;
 mod standing;
+mod stream;
 #[cfg(test)]
 mod tests;
 mod tick;
@@ -22,6 +23,7 @@ pub(crate) mod voids;
 pub use copies::{Copies, SiteCount};
 pub use order::{Answer, Authority, Decision, ORDER_BYTES_MAX, WaitingOrder};
 pub use overlay::Plant;
+pub use stream::OrderStream;
 pub use tick::{TickInput, TickOutput, Touch, Warmed};
 
 pub(crate) use folded::FoldedLane;

@@ -1,5 +1,6 @@
 //! An order on its way in, and its answer on the way out.
 
+use super::stream::{OrderStream, StreamLine};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -44,10 +45,11 @@ pub struct WaitingOrder {
     pub(super) token_name: Arc<str>,
     size_bytes: usize,
     is_hold: bool,
-    /// Of the parts that it names, ascending.
+    /// Of the parts that it names, and of any others on which it [takes a turn](WaitingOrder::take_turns_on), ascending.
     part_hashes: Arc<[u64]>,
     client: Option<Weak<()>>,
     authority: Option<Arc<dyn Authority>>,
+    pub(crate) stream_line: Option<StreamLine>,
     /// A tick loads only a little for it, and otherwise answers [`Answer::Cold`].
     pub(super) is_unwarmed: bool,
     /// When it came, or came back from waiting for history or for its turn, by the steady clock.
@@ -58,6 +60,17 @@ pub struct WaitingOrder {
     pub unsighted_tries: u32,
     /// How often it has been judged outside a tick, and its parts have then changed before one could write it.
     pub lost_trials: u32,
+}
+
+pub(super) fn hash_of_part(part: &str) -> u64 {
+    foldhash::quality::FixedState::default().hash_one(part)
+}
+
+fn ascending(hashes: impl Iterator<Item = u64>) -> Arc<[u64]> {
+    let mut hashes = Vec::from_iter(hashes);
+    hashes.sort_unstable();
+    hashes.dedup();
+    hashes.into()
 }
 
 impl WaitingOrder {
@@ -76,8 +89,7 @@ impl WaitingOrder {
     }
 
     pub(super) fn new(order: Order, token_name: &str, size_bytes: usize) -> WaitingOrder {
-        let hasher = foldhash::quality::FixedState::default();
-        let part_hashes = BTreeSet::from_iter(order.parts().map(|part| hasher.hash_one(part))).into_iter().collect();
+        let part_hashes = ascending(order.parts().map(hash_of_part));
         let (is_hold, order, token_name) = (order.is_only_holds(), Arc::new(order), token_name.into());
         WaitingOrder {
             order,
@@ -87,6 +99,7 @@ impl WaitingOrder {
             part_hashes,
             client: None,
             authority: None,
+            stream_line: None,
             is_unwarmed: false,
             came_ms: 0,
             is_own: true,
@@ -103,6 +116,30 @@ impl WaitingOrder {
     /// The order gets no receipt once `authority` has been withdrawn.
     pub fn under(self, authority: Arc<dyn Authority>) -> WaitingOrder {
         WaitingOrder { authority: Some(authority), ..self }
+    }
+
+    /// The order is the line with this number in a stream. The lines must be submitted in turn.
+    pub fn in_stream(self, stream: &Arc<OrderStream>, number: u64) -> WaitingOrder {
+        WaitingOrder { stream_line: Some(StreamLine { stream: stream.clone(), number }), ..self }
+    }
+
+    /// Makes it wait for the earlier orders on these parts too. It must not be in the queue.
+    pub(crate) fn take_turns_on(&mut self, parts: Vec<u64>) {
+        self.part_hashes = ascending(self.part_hashes.iter().copied().chain(parts));
+    }
+
+    /// Tells its stream that it has a receipt, or this refusal.
+    pub(crate) fn close_line(&self, refusal: Option<&Error>) {
+        self.stream_line.iter().for_each(|line| line.close(&self.part_hashes, refusal));
+    }
+
+    /// Fails if it would pass an earlier line of its stream that has been refused, or dropped for want of a client.
+    pub(super) fn check_line(&self) -> Result<()> {
+        match &self.stream_line {
+            Some(_) if self.is_abandoned() => Err(Error::new(Code::Stalled, "this order's stream has broken off")),
+            Some(line) => line.awaited(self.part_hashes.iter().copied()).map(drop),
+            None => Ok(()),
+        }
     }
 
     pub(crate) fn came_at(self, came_ms: u64) -> WaitingOrder {
@@ -195,6 +232,8 @@ pub enum Answer {
     Cold,
     /// The tick was full, or has not decided an earlier order on one of its parts.
     Later,
+    /// Its verdict rests on the parts with these hashes, on which its stream has earlier lines that are undecided.
+    Behind(Vec<u64>),
 }
 
 /// An order's receipt.

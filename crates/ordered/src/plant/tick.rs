@@ -121,11 +121,15 @@ impl Batch<'_> {
         let answer = match waiting.lines().iter().any(|part| self.put_off.contains(part)) {
             true => Answer::Later,
             false => match self.decide_sighted(waiting).or_else(|error| self.decide_unsighted(waiting, error)) {
-                Ok(Pending::Final(answer @ (Answer::Later | Answer::OutOfTouch | Answer::Waiting { .. }))) => answer,
-                Ok(pending) => return pending,
+                Ok(Pending::Final(Answer::Failed(error))) => return refuse(waiting, error),
+                Ok(Pending::Final(answer)) if !matches!(answer, Answer::Decided(_)) => answer,
+                Ok(pending) => {
+                    waiting.close_line(None);
+                    return pending;
+                }
                 Err(error) if is_cold(&error) => Answer::Cold,
                 Err(error) if error.unfetched().is_some() => Answer::Failed(error),
-                Err(error) => return Pending::Final(Answer::Failed(error)),
+                Err(error) => return refuse(waiting, error),
             },
         };
         self.put_off.extend(waiting.lines());
@@ -165,7 +169,9 @@ impl Batch<'_> {
     /// With the error of a `cold` try, it does without the archive. A dropped hold's retry is then written again, and the
     /// laws take the two for one.
     fn decide(&mut self, waiting: &WaitingOrder, cold: Option<Error>) -> Result<Pending> {
-        self.authorities.check(waiting)?;
+        if let Err(refusal) = self.authorities.check(waiting).and_then(|()| waiting.check_line()) {
+            return Ok(Pending::Final(Answer::Failed(refusal)));
+        }
         let order = &waiting.order;
         if let Some((answer, runs)) = self.written.get(&order.key_id()) {
             let is_same = answer.order == order.id();
@@ -218,13 +224,17 @@ impl Batch<'_> {
         if self.size_bytes >= TICK_TARGET_BYTES {
             return Ok(Pending::Final(Answer::Later));
         }
-        let judged = match (&cold, self.warmed.iter().find_map(|it| it.trials.get(&order.id()))) {
+        let trial = self.warmed.iter().find_map(|it| it.trials.get(&order.id()));
+        let judged = match (&cold, trial) {
             (None, None) => self.bench.judge_after_recalls(waiting)?,
             (None, Some(trial)) => self.bench.judge_by(trial, waiting)?,
             (Some(cold), _) => self.bench.judge_unsighted(waiting)?.ok_or_else(|| cold.clone())?,
         };
         if let Judged::Waits { unsettled, deferred } = judged {
             return Ok(Pending::Final(Answer::Waiting { unsettled, deferred }));
+        }
+        if let Some(answer) = wait_for_earlier_lines(waiting, &judged, trial) {
+            return Ok(Pending::Final(answer));
         }
         // A held tick that it should have been judged against may have been dropped just now.
         if is_out_of_touch() {
@@ -251,6 +261,21 @@ impl Batch<'_> {
         self.written.insert(order.key_id(), (answer.clone(), runs.clone()));
         Ok(Pending::Written(answer, runs))
     }
+}
+
+fn refuse(waiting: &WaitingOrder, error: Error) -> Pending {
+    waiting.close_line(Some(&error));
+    Pending::Final(Answer::Failed(error))
+}
+
+/// The answer to a stream's order whose verdict rests on a lane that an earlier line has yet to write to.
+fn wait_for_earlier_lines(waiting: &WaitingOrder, judged: &Judged, trial: Option<&Trial>) -> Option<Answer> {
+    let (line, recalls) = (waiting.stream_line.as_ref()?, waiting.releases().then_some(twinlaw_laws::RECALLS));
+    let awaited = match judged {
+        Judged::Now(judgement) => line.awaited_lanes(judgement.read.iter().map(String::as_str).chain(recalls)),
+        _ => line.awaited_lanes(trial?.lanes()),
+    };
+    awaited.map_or_else(|it| Some(Answer::Failed(it)), |parts| (!parts.is_empty()).then_some(Answer::Behind(parts)))
 }
 
 impl Plant {

@@ -125,6 +125,7 @@ pub fn gist(answer: &Answer) -> &'static str {
         Answer::Failed(error) => error.code(),
         Answer::Waiting { .. } => "waiting",
         Answer::Later => "later",
+        Answer::Behind(_) => "behind",
         Answer::Cold => "cold",
         Answer::OutOfTouch => "out of touch",
     }

@@ -5,6 +5,7 @@ mod exchange;
 mod export;
 mod loads;
 mod observing;
+mod order_stream;
 mod orders;
 mod reads;
 mod recalls;
@@ -66,6 +67,7 @@ fn router(api: &Api) -> Router {
         .merge(export::routes())
         .merge(loads::routes())
         .merge(observing::routes())
+        .merge(order_stream::routes())
         .merge(orders::routes())
         .merge(reads::routes())
         .merge(recalls::routes())

@@ -23,7 +23,7 @@ const HOLD_LOOK_MAX: Duration = Duration::from_secs(5);
 const HEARING_LOOK: Duration = Duration::from_millis(10);
 
 #[derive(serde::Serialize)]
-struct Receipt {
+pub(super) struct Receipt {
     #[serde(flatten)]
     answer: OrderAnswer,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -77,18 +77,27 @@ async fn order_under(api: &Api, pass: &Pass, uri: &Uri, body: Arriving) -> Answe
     // If the client hangs up, this future is dropped and `client` with it.
     let (client, (reply, answer)) = (Arc::new(()), work::reply());
     api.runtime.submit(order.clone().for_client(&client).under(pass.clone()), reply);
-    let answer = answer.await?;
+    Ok(Json(receipt(api, order, answer.await?, &mut None).await))
+}
+
+/// Orders that have all come by now may share `asked_ms`, so that the other plants are asked only once for their repeats.
+pub(super) async fn receipt(
+    api: &Api,
+    order: WaitingOrder,
+    answer: OrderAnswer,
+    asked_ms: &mut Option<u64>,
+) -> Receipt {
     let may_be_undone = answer.is_repeat && answer.decision.answer.is_accepted();
     let mut undone = Vec::new();
     // The receipt is given even if the plant cannot tell.
-    let doubt = if may_be_undone { Box::pin(find_undone(api, order, &mut undone)).await.err() } else { None };
+    let doubt = if may_be_undone { Box::pin(find_undone(api, order, asked_ms, &mut undone)).await.err() } else { None };
     let cannot_tell =
         |Problem(error): &Problem| format!("this plant cannot tell whether the order still holds: {}", error.detail());
     undone.extend(doubt.as_ref().map(cannot_tell));
-    Ok(Json(Receipt { answer, undone, unsure: doubt.is_some() }))
+    Receipt { answer, undone, unsure: doubt.is_some() }
 }
 
-async fn parse(api: &Api, pass: &Pass, json: impl AsRef<[u8]> + Send + 'static) -> Answer<WaitingOrder> {
+pub(super) async fn parse(api: &Api, pass: &Pass, json: impl AsRef<[u8]> + Send + 'static) -> Answer<WaitingOrder> {
     // An ordinary order is parsed in less time than a change of threads would take.
     let (is_ordinary, pass) = (json.as_ref().len() <= limits::FREE_BODY_BYTES, pass.clone());
     let parse = move || {
@@ -99,8 +108,13 @@ async fn parse(api: &Api, pass: &Pass, json: impl AsRef<[u8]> + Send + 'static) 
 }
 
 /// Adds a sentence for each step that does not hold now. The other plants are heard first, since they may bring a hold.
-async fn find_undone(api: &Api, order: WaitingOrder, undone: &mut Vec<String>) -> Answer<()> {
-    let heard = hear_plants(api, &order).await;
+async fn find_undone(
+    api: &Api,
+    order: WaitingOrder,
+    asked_ms: &mut Option<u64>,
+    undone: &mut Vec<String>,
+) -> Answer<()> {
+    let heard = hear_plants(api, &order, asked_ms).await;
     for first in (0..order.kinds().count()).step_by(STEPS_PER_LOOK) {
         let asked = order.clone();
         let look = api.reads.read(move |it| Ok(it.undone(&asked, first..first + STEPS_PER_LOOK)?));
@@ -110,13 +124,12 @@ async fn find_undone(api: &Api, order: WaitingOrder, undone: &mut Vec<String>) -
     heard
 }
 
-async fn hear_plants(api: &Api, order: &WaitingOrder) -> Answer<()> {
-    let mut since = None;
+async fn hear_plants(api: &Api, order: &WaitingOrder, since: &mut Option<u64>) -> Answer<()> {
     loop {
         let (reply, hearing) = work::reply();
-        api.runtime.hear_for_repeat(order.clone(), since, reply);
+        api.runtime.hear_for_repeat(order.clone(), *since, reply);
         let RepeatHearing::Waits { asked_ms } = hearing.await? else { return Ok(()) };
-        since = Some(asked_ms);
+        *since = Some(asked_ms);
         tokio::time::sleep(HEARING_LOOK).await;
     }
 }

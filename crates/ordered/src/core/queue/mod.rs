@@ -5,11 +5,14 @@
 //! by a trial run, so that it holds up no other.
 //!
 //! An order that a tick cannot decide yet is *parked*. It stays first in its parts' lines until something wakes it.
+//!
+//! The orders of [streams](streams) go last.
 
 mod easing;
 mod gathering;
 mod joins;
 mod pressure;
+mod streams;
 #[cfg(test)]
 mod tests;
 mod warming;
@@ -18,6 +21,7 @@ pub(super) use easing::Easing;
 pub(super) use gathering::{Gathering, Next};
 pub(super) use joins::Joins;
 pub(super) use pressure::Pressure;
+pub(super) use streams::telling_its_stream;
 pub(super) use warming::preload;
 
 use super::{OrderAnswer, Reply};
@@ -64,6 +68,8 @@ pub(super) struct Submitted {
     pub hurried: Vec<LogPosition>,
     /// What has been fetched for it from the archive.
     pub pins: twinlaw_archive::Pins,
+    /// It is a stream's, and no other client's order waits behind it.
+    goes_last: bool,
     ticket: Ticket,
 }
 
@@ -75,7 +81,11 @@ impl Submitted {
     }
 
     fn first_stage(&self, warms_all: bool) -> Stage {
-        if self.warmed.is_none() && (self.is_large() || warms_all) { Stage::Cold } else { Stage::Ready }
+        match self.warmed {
+            None if self.is_large() || warms_all => Stage::Cold,
+            None if self.goes_last => Stage::Unloaded,
+            _ => Stage::Ready,
+        }
     }
 
     /// True if its trial had judged it.
@@ -90,6 +100,8 @@ impl Submitted {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
+    /// It goes last, and a job is to load its lanes as far as a tick would.
+    Unloaded,
     Cold,
     Warming,
     Ready,
@@ -124,9 +136,10 @@ pub(super) struct Queue {
     entries: BTreeMap<Ticket, Entry>,
     /// Each part that a queued order names, with that order.
     lines: BTreeSet<(u64, Ticket)>,
-    /// Those that a tick can take now, and the holds among them.
+    /// Those that a tick can take now and that do not go last, and the holds among them.
     due: BTreeSet<Ticket>,
     due_holds: BTreeSet<Ticket>,
+    streamed: streams::Streamed,
     /// The small orders that are cold and are no holds, and the large ones.
     cold: [BTreeSet<Ticket>; 2],
     /// These share a job with no other order, since even a small one can take seconds to judge.
@@ -136,7 +149,7 @@ pub(super) struct Queue {
     warm_large_bytes: usize,
     tickets: Ticket,
     size_bytes: usize,
-    /// How many have a client, and are not held up.
+    /// How many have a client, and are neither held up nor go last.
     asked: usize,
     /// Until then loading is slow, so it is done side by side and not by the tick.
     all_cold_until_ms: u64,
@@ -163,7 +176,11 @@ impl Queue {
     }
 
     pub fn has_due(&self, put_off: &BTreeSet<u64>) -> bool {
-        self.first_apart(&self.due, put_off).is_some()
+        self.oldest_due(put_off).is_some()
+    }
+
+    fn oldest_due(&self, put_off: &BTreeSet<u64>) -> Option<Ticket> {
+        [&self.due, &self.streamed.due].into_iter().filter_map(|due| self.first_apart(due, put_off)).min()
     }
 
     /// The first of these orders that names none of those parts.
@@ -186,6 +203,7 @@ impl Queue {
     pub fn number(&mut self, order: WaitingOrder, reply: Option<Reply<OrderAnswer>>, now_ms: u64) -> Submitted {
         self.tickets += 1;
         Submitted {
+            goes_last: order.stream_line.is_some(),
             order: order.came_at(now_ms),
             reply,
             warmed: None,
@@ -270,6 +288,7 @@ impl Queue {
 
     fn insert(&mut self, submitted: Submitted, stage: Stage) {
         let (ticket, mut behind, mut is_stuck) = (submitted.ticket, 0, false);
+        submitted.order.stream_line.iter().for_each(|line| line.open(submitted.order.lines()));
         for part in submitted.order.lines().iter().copied() {
             let before = self.lines.range((part, 0)..(part, ticket)).next_back();
             is_stuck |= before.is_some_and(|(_, before)| self.held_up.contains(before));
@@ -285,6 +304,7 @@ impl Queue {
         entry.settle();
         self.list(ticket, &entry, true);
         self.entries.insert(ticket, entry);
+        self.hurry_for_other_clients(ticket);
     }
 
     fn first_in_line(&self, part: u64) -> Option<Ticket> {
@@ -295,12 +315,18 @@ impl Queue {
     fn list(&mut self, ticket: Ticket, entry: &Entry, is_added: bool) {
         let mark = |set: &mut BTreeSet<Ticket>| _ = if is_added { set.insert(ticket) } else { set.remove(&ticket) };
         let (order, is_large) = (&entry.submitted.order, entry.submitted.is_large());
+        let goes_last = entry.submitted.goes_last;
+        if goes_last {
+            self.streamed.count = if is_added { self.streamed.count + 1 } else { self.streamed.count - 1 };
+        }
         if entry.is_held_up() {
             mark(&mut self.held_up);
-        } else if entry.submitted.reply.is_some() {
+        } else if entry.submitted.reply.is_some() && !goes_last {
             self.asked = if is_added { self.asked + 1 } else { self.asked - 1 };
         }
         match entry.stage {
+            Stage::Unloaded => return mark(&mut self.streamed.unloaded),
+            Stage::Cold if goes_last && !is_large => return mark(&mut self.streamed.cold),
             Stage::Cold if order.is_hold() && !is_large => return mark(&mut self.cold_holds),
             Stage::Cold if entry.behind == 0 || !is_large => return mark(&mut self.cold[usize::from(is_large)]),
             Stage::Cold | Stage::Parked => return,
@@ -312,8 +338,8 @@ impl Queue {
             self.warm_large_bytes -= order.size_bytes();
         }
         if entry.stage == Stage::Ready && entry.behind == 0 {
-            mark(&mut self.due);
-            if order.is_hold() {
+            mark(if goes_last { &mut self.streamed.due } else { &mut self.due });
+            if order.is_hold() && !goes_last {
                 mark(&mut self.due_holds);
             }
         }
@@ -360,9 +386,9 @@ impl Queue {
     pub fn take(&mut self, orders_max: usize, put_off: &BTreeSet<u64>) -> Vec<Submitted> {
         let mut orders = Vec::new();
         while orders.len() < orders_max {
-            let hold =
-                self.first_apart(&self.due_holds, put_off).filter(|_| orders.len() < orders_max - orders_max / 8);
-            let Some(ticket) = hold.or_else(|| self.first_apart(&self.due, put_off)) else { break };
+            let first = |due| self.first_apart(due, put_off).filter(|_| orders.len() < orders_max - orders_max / 8);
+            let pressing = first(&self.due_holds).or_else(|| first(&self.due));
+            let Some(ticket) = pressing.or_else(|| self.oldest_due(put_off)) else { break };
             let is_unwanted = self.is_unwanted(ticket);
             orders.extend(Some(self.remove(ticket)).filter(|_| !is_unwanted));
         }
@@ -386,7 +412,11 @@ impl Queue {
                 self.warm_large_bytes == 0 || self.warm_large_bytes + size_bytes <= WARM_LARGE_BYTES_MAX
             };
             let large = || self.cold[1].first().filter(|_| orders.is_empty()).filter(has_room);
-            let next = if takes_holds { self.cold_holds.first() } else { self.cold[0].first().or_else(large) };
+            let streamed = || self.streamed.cold.first().filter(|_| self.warming_jobs < streams::WARMING_MAX);
+            let other = || self.cold[0].first().or_else(large);
+            let next = if takes_holds { self.cold_holds.first() } else { other() };
+            let are_streamed = orders.iter().all(|(_, order): &(_, WaitingOrder)| order.stream_line.is_some());
+            let next = next.or_else(|| streamed().filter(|_| !is_only_for_holds && are_streamed));
             let Some(ticket) = next.copied() else { break };
             if self.is_unwanted(ticket) {
                 self.remove(ticket);

@@ -58,7 +58,7 @@ fn one_very_large_order_is_warm_at_a_time_and_holds_up_no_small_one() {
 
 #[test]
 fn each_parts_orders_are_decided_in_turn_however_they_are_warmed_parked_and_put_back() {
-    for seed in 0..50 {
+    for seed in 0..100 {
         let (mut rng, mut queue) = (fastrand::Rng::with_seed(seed), Queue::default());
         let (mut warming, mut parked, mut last, mut decided) = (Vec::new(), Vec::new(), BTreeMap::new(), 0);
         for step in 0..4_000 {
@@ -67,8 +67,11 @@ fn each_parts_orders_are_decided_in_turn_however_they_are_warmed_parked_and_put_
                 let parts = [0, 1].map(|_| rng.u8(..12).to_string());
                 let (kind, padding) =
                     (["hold", "release"][rng.usize(..2)], LARGE_ORDER_BYTES * usize::from(rng.u8(..9) == 0));
-                queue.submit(order("key", kind, &[&parts[0], &parts[1]], padding), Some(Box::new(drop)), 0);
+                let order = order("key", kind, &[&parts[0], &parts[1]], padding);
+                let order = if rng.u64(50..100) <= seed { order.in_stream(&Arc::default(), step) } else { order };
+                queue.submit(order, Some(Box::new(drop)), 0);
             }
+            load_streamed(&mut queue);
             warming.extend(queue.take_cold(false).into_iter().map(|(ticket, _)| ticket));
             queue.on_warmed(&Vec::from_iter(warming.extract_if(.., |_| rng.bool())), &Arc::default());
             let mut taken = queue.take(rng.usize(..8), &NONE);
@@ -87,6 +90,7 @@ fn each_parts_orders_are_decided_in_turn_however_they_are_warmed_parked_and_put_
             }
         }
         assert_eq!((decided, queue.lines.len(), queue.warm_large_bytes, queue.asked), (300, 0, 0, 0), "seed {seed}");
+        assert_eq!(queue.streamed.count, 0);
     }
 }
 
@@ -158,4 +162,36 @@ fn a_cold_hold_shares_its_job_with_no_other_kind_of_order() {
     assert_eq!(take(&mut queue, false), "AC");
     queue.submit(order("E", "release", &["E"], 0), None, 0);
     assert_eq!([true, true, false].map(|is_only_for_holds| take(&mut queue, is_only_for_holds)), ["BD", "", "E"]);
+}
+
+fn load_streamed(queue: &mut Queue) {
+    let tickets = Vec::from_iter(queue.take_unloaded().into_iter().map(|(ticket, _)| ticket));
+    queue.on_loaded(&tickets);
+}
+
+#[test]
+fn a_streams_orders_go_last_unless_another_clients_order_waits_for_them() {
+    let (mut queue, stream) = (Queue::default(), Arc::default());
+    let lines = [("a", &["A"][..]), ("b", &["B"]), ("c", &["C"]), ("bd", &["B", "D"]), ("e", &["E"])];
+    for (number, (key, parts)) in (1..).zip(lines) {
+        queue.submit(order(key, "hold", parts, 0).in_stream(&stream, number), Some(Box::new(drop)), 0);
+    }
+    assert_eq!((queue.asked(), queue.has_due(&NONE)), (0, false));
+    load_streamed(&mut queue);
+    queue.submit(order("release", "release", &["F"], 0), Some(Box::new(drop)), 0);
+    queue.submit(order("hold", "hold", &["D"], 0), Some(Box::new(drop)), 0);
+    assert_eq!(keys(&queue.take(80, &NONE)), ["b", "bd", "hold", "release", "a", "c", "e"]);
+}
+
+#[test]
+fn a_streams_order_that_comes_back_ahead_of_another_clients_no_longer_goes_last() {
+    let (mut queue, stream) = (Queue::default(), Arc::default());
+    for (number, part) in (1..).zip(["A", "B"]) {
+        queue.submit(order(part, "release", &[part], 0).in_stream(&stream, number), Some(Box::new(drop)), 0);
+    }
+    load_streamed(&mut queue);
+    let taken = queue.take(80, &NONE);
+    queue.submit(order("hold", "hold", &["B"], 0), Some(Box::new(drop)), 0);
+    taken.into_iter().for_each(|submitted| queue.put_back(submitted, false));
+    assert_eq!(keys(&queue.take(80, &NONE)), ["B", "hold", "A"]);
 }

@@ -36,6 +36,12 @@ pub(in crate::plant) struct Trial {
     outcome: Mutex<Option<Result<Judged>>>,
 }
 
+impl Trial {
+    pub fn lanes(&self) -> impl Iterator<Item = &str> {
+        self.lanes.iter().map(String::as_str)
+    }
+}
+
 /// What a judgement rests on, apart from its lanes' runs in the log.
 #[derive(PartialEq)]
 struct Setting {
