@@ -12,7 +12,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use twinlaw_runtime::{Code, ORDER_BYTES_MAX, OrderAnswer, RepeatHearing, WaitingOrder};
+use twinlaw_runtime::{Authority, Code, ORDER_BYTES_MAX, OrderAnswer, RepeatHearing, WaitingOrder};
 
 const PATH: &str = "/v1/orders";
 /// The steps of a repeated order that one read looks at.
@@ -62,7 +62,7 @@ async fn order(api: &Api, request: Request) -> Answer<Json<Receipt>> {
     let answer = order_under(api, &pass, &head.uri, body).await;
     if answer.is_err() {
         // Whoever has a removed token is told nothing else.
-        api.tokens.pass(token).await?;
+        pass.check()?;
     }
     answer
 }
