@@ -132,4 +132,5 @@ def main() -> None:
         print(f"{name.lower()}: {used.total() / args.seconds / 1000:.0f} ms a second{cost}: {each}")
 
 
-main()
+if __name__ == "__main__":
+    main()
