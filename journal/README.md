@@ -28,6 +28,7 @@ For a first look, read these in order:
 - [Costs in the laws that grew faster than the work](costs-that-grew.md)
 - [Carrying a recall into every lane](gauge-recalls.md)
 - [What an export carries](exports.md)
+- [Stamps: proving who accepted a part](stamps.md)
 - [A second verifier, from the documents alone](second-verifier.md)
 - [Encoding 2: stencils](stencils.md)
 - [Rounds and births](rounds-and-births.md)

@@ -40,7 +40,7 @@ def sync(tablet: Node, peer: Node) -> Json:
 
 
 def file_in_schema(fleet: Fleet, plant: Node, part: str, schema: int) -> bytes:
-    """A suffix file with one tag in a run of this schema, from a new tablet that then stays away. No build writes such a run."""
+    """A suffix file with one tag in a run of this schema, from a new tablet that then stays away. No build writes a tag so."""
     tablet = fleet.tablet()
     tablet.record([count(f"first of {tablet.data.name}")])
     tablet.sync(plant)

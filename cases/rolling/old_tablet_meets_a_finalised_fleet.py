@@ -1,7 +1,7 @@
 """A tablet of cb3e7c20 comes back to a finalised fleet with 50,000 patches. It must deliver, and get plain holds and revocations.
 
-A sync that cannot give it its whole list must fail, and name the part. No build writes a run of schema 6 yet, so the case
-signs one itself. Such a run needs the decree, and a run of schema 7 is refused.
+A sync that cannot give it its whole list must fail, and name the part. That part has a stamp, which needs schema 6. A withdrawal
+of stamps must still reach the tablet. A run of schema 6 needs the decree, and a run of schema 7 is refused.
 """
 
 # needs: earlier releases
@@ -19,7 +19,7 @@ from _upgrade import Release, count, told
 import twin
 from entries import hold, release, revise
 from nodes import mesh, status_of
-from outcome import given
+from outcome import attempt, given
 from twin import Fleet, Json, Node
 
 PATCHES, COUNTED = 50_000, [f"counted/{number}" for number in range(400)]
@@ -31,6 +31,15 @@ def fails_with(answer: Json, status: int, *words: str) -> bool:
 
 def knows_revoked(tablet: Node, revoked: Node) -> bool:
     return "revoked" in sync(revoked, tablet).get("detail", "")
+
+
+def stamp(fleet: Fleet, plant: Node, part: str) -> None:
+    badge, passphrase, data = fleet.root / "ana.badge", fleet.root / "passphrase", ("--data", plant.data)
+    passphrase.write_text("correct horse")
+    twin.cli("badge", badge, "--passphrase-file", passphrase)
+    warrant = ("--person", "Ana", "--role", "inspector", "--until", "2100-01-01")
+    twin.cli("grant", *data, badge, "--fleet", fleet.root / "fleet", *warrant)
+    twin.cli("stamp", *data, "--badge", badge, "--role", "inspector", "--passphrase-file", passphrase, part)
 
 
 def scenario(fleet: Fleet, _: Release) -> Iterator[str]:
@@ -47,9 +56,12 @@ def scenario(fleet: Fleet, _: Release) -> Iterator[str]:
     for plant in plants:
         restart(plant, *plants)
     twin.converge(plants)
-    later, unknown = file_in_schema(fleet, first, "stamped", 6), file_in_schema(fleet, first, "stamped", 7)
+    later, unknown = file_in_schema(fleet, first, "tagged", 6), file_in_schema(fleet, first, "tagged", 7)
     if not fails_with(answer := receive(first, later), 503, "schema 6", "decree") or first.status()["shelved"]:
         yield f"before finalising, a run of schema 6 gets {answer}"
+    needs = {"needs": {"release": ["inspector"], "dispose": [], "revise": ["engineer"]}}
+    if not fails_with(answer := attempt(lambda: first.order(revise("plain") | needs)), 400, "finalised"):
+        yield f"before finalising, a plan with needs gets {answer}"
     if "exit 0" not in (ended := finalise(fleet, first, "--despite-old-tablets")) or "no later hold" not in ended:
         yield f"finalising gives {ended}"
     if not fails_with(answer := receive(first, unknown), 422, "unknown schema 7"):
@@ -61,6 +73,7 @@ def scenario(fleet: Fleet, _: Release) -> Iterator[str]:
 
     revoke = lambda it: twin.cli("revoke", fleet.root / "fleet", "--name", it.data.name, "--data", first.data)
     revoke(lost)
+    first.order({"kind": "recall", "stamp": "ab" * 32, "text": "the badge is lost"})
     first.order(hold("plain"))
     for tablet in (old, whole):
         if "http" in (answer := sync(tablet, first)) or status_of(tablet, "plain") != "escape":
@@ -69,6 +82,7 @@ def scenario(fleet: Fleet, _: Release) -> Iterator[str]:
             yield f"{tablet.data.name} lacks a revocation that follows the decree"
 
     given("http" not in (answer := receive(first, later)), f"after finalising, a run of schema 6 gets {answer}")
+    stamp(fleet, first, "stamped")
     first.order(hold("stamped"), hold("plain", "H-2"))
     revoke(stolen)
     twin.converge(plants)

@@ -7,6 +7,7 @@ mod files;
 mod fixtures;
 mod peer;
 mod pieces;
+mod stamps;
 mod stencils;
 mod suffixes;
 mod text;
@@ -39,5 +40,8 @@ pub const TARGETS: &[Target] = &[
     Target { name: "dfq", run: |input| files::convert("a.dfq", input), seeds: files::dfq_seeds },
     Target { name: "cbor", run: values::cbor, seeds: values::cbor_seeds },
     Target { name: "enrolment", run: values::enrolment, seeds: values::enrolment_seeds },
+    Target { name: "stamp", run: stamps::stamp, seeds: stamps::stamp_seeds },
+    Target { name: "to-sign", run: stamps::request, seeds: stamps::request_seeds },
+    Target { name: "badge", run: stamps::badge, seeds: stamps::badge_seeds },
     Target { name: "strings", run: text::strings, seeds: text::string_seeds },
 ];

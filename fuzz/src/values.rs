@@ -9,7 +9,7 @@ use twinlaw_history::*;
 use twinlaw_laws::testing::History;
 use twinlaw_store::Missing;
 
-fn decoded<T: Codec>(input: &[u8]) -> Option<T> {
+pub fn decoded<T: Codec>(input: &[u8]) -> Option<T> {
     let value = T::from_cbor(input).ok()?;
     assert_eq!(value.to_cbor(), input, "two encodings of one {}", std::any::type_name::<T>());
     let mut reader = Reader::new(input);
@@ -83,7 +83,7 @@ pub fn rebuilt(run: &Run, header: &Header) -> RunBuilder {
 
 pub fn run_seeds() -> Vec<Vec<u8>> {
     let random = History::rich(1, 200).whole.log.into_iter().map(|run| run.bytes().to_vec());
-    items(&plant()).iter().filter_map(Item::run).map(|run| run.bytes().to_vec()).chain(random).collect()
+    items(&plant()).iter().filter_map(Item::run).map(|run| run.bytes().to_vec()).chain(random).chain(crate::stamps::run_seeds()).collect()
 }
 
 /// A node's TLS certificate is one of these, and gets these two checks. No key is at hand to sign anything new, so an

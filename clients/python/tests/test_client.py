@@ -76,7 +76,8 @@ def test_a_failure_blocks_a_release_and_each_answer_has_its_type(site: Path) -> 
         assert types.Recorded.__required_keys__ == set(recorded)
         assert types.OrderAnswer.__required_keys__ == set(rejected)
         assert types.Synced.__required_keys__ == set(synced)
-        assert set(types.Reading.__annotations__) - {"fields", "fields_left_out", "mismatched"} == set(reading)
+        left_out = {"fields", "fields_left_out", "mismatched", "stamps"}
+        assert set(types.Reading.__annotations__) - left_out == set(reading)
         assert set(types.Measured.__annotations__) - {"incomplete", "fields"} == set(reading["measurements"]["bore"])
 
         plant.order(
@@ -243,3 +244,33 @@ def test_the_reading_of_a_stale_part_comes_with_a_warning(site: Path) -> None:
         tablet.record([{"kind": "note", "part": PART, "text": "seen"}])
         with pytest.warns(UserWarning, match="is stale"):
             tablet.reading(PART)
+
+
+def test_a_badge_that_openssl_opens_stamps_at_a_tablet_and_at_a_plant(site: Path) -> None:
+    def sign(digest: bytes) -> bytes:
+        (site / "digest").write_bytes(digest)
+        line = "openssl pkeyutl -sign -rawin -in digest -inkey secret.pem -passin file:passphrase"
+        return subprocess.run(line.split(), cwd=site, check=True, capture_output=True).stdout
+
+    with node(site, "plant") as plant, node(site, "tablet") as tablet:
+        (site / "passphrase").write_text("correct horse\n")
+        twinlaw(site, "badge ana.badge --passphrase-file passphrase")
+        twinlaw(site, "grant --data plant ana.badge --fleet fleet --person Ana --role inspector --until 2100-01-01")
+        badge = json.loads((site / "ana.badge").read_text())
+        (site / "secret.pem").write_text(badge["secret"])
+        needs: types.Needs = {"release": ["inspector"], "dispose": [], "revise": ["engineer"]}
+        peer = json.loads((site / "plant/node.json").read_text())["listen"]
+        for part, client in ((PART, tablet), ("other", plant)):
+            revise: types.Step = {"kind": "revise", "part": part, "revision": "A", "characteristics": []}
+            plant.order([revise | {"needs": needs}], key=f"plan {part}", by="quality")
+            tablet.follow(part)
+            tablet.sync(peer)
+            release: types.Step = {"kind": "release", "part": part}
+            assert plant.order([release], key=f"early {part}", by="quality")["reason"] == "missing-stamp"
+            client.stamp(client.to_sign([release], credential=badge["credential"], role="inspector"), sign, by="Ana")
+            assert [(it["state"], it["stamps"][0]["person"]) for it in client.needs(part)] == [("met", "Ana")]
+            tablet.sync(peer)
+            assert plant.order([release], key=f"ship {part}", by="quality")["verdict"] == "accepted"
+        plant.withdraw(badge["key"], key="lost", by="quality", text="the badge is lost")
+        assert [(it["person"], it["withdrawn"]) for it in plant.people()] == [("Ana", True)]
+        assert [it["state"] for it in plant.needs(PART)] == ["withdrawn"]

@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import twinlaw_tablet as lib
-from shop import Shop, eventually
+from shop import PLAN, Shop, eventually
+from twinlaw.types import Needs, Step
 from twinlaw_tablet import (
     Change,
     Correct,
@@ -31,7 +32,7 @@ def as_json(value: object) -> object:
     if isinstance(value, list):
         return [as_json(item) for item in value]
     if hasattr(value, "__dict__"):
-        optional = ("grounds", "unreleased_component", "open_finding_in")
+        optional = ("grounds", "unreleased_component", "open_finding_in", "needs")
         return {name: as_json(it) for name, it in vars(value).items() if it or name not in optional}
     return value
 
@@ -186,3 +187,29 @@ def test_threads_share_a_tablet(shop: Shop) -> None:
         list(threads.map(lambda part: tablet.follow([str(part)]), range(40)))
         list(threads.map(lambda _: tablet.record([Count("0", "cycles", 1)]), range(40)))
         assert (len(tablet.work_list()), tablet.reading("0").counters) == (40, {"cycles": "40"})
+
+
+def test_a_person_stamps_offline_and_a_later_value_makes_the_stamp_stale(shop: Shop) -> None:
+    (shop.folder / "ana.badge").write_text(lib.make_badge("correct horse"))
+    shop.twinlaw("grant --data lyon ana.badge --fleet fleet --person Ana --role inspector --until 2100-01-01")
+    badge = (shop.folder / "ana.badge").read_text()
+    needs: Needs = {"release": ["inspector"], "dispose": [], "revise": ["engineer"]}
+    revise: Step = {"kind": "revise", "part": "A", "revision": "A", "characteristics": PLAN[:1], "needs": needs}
+    shop.plant.order([revise], key="plan", by="ana")
+    with Tablet(shop.enrol("bay")) as tablet:
+        tablet.follow(["A"])
+        tablet.sync(shop.address)
+        for state in (lib.NeedState.MISSING, lib.NeedState.STALE):
+            tablet.record([Measure("A", "bore", "12.70")])
+            assert [it.state for it in tablet.work("A").needs] == [state]
+            stamps = tablet.to_sign(badge, "inspector", [lib.Release("A")])
+            assert "may be released" in stamps[0].summary and not stamps[0].warnings
+            with pytest.raises(TabletError.BadInput, match="passphrase"):
+                tablet.stamp(badge, "wrong horse", stamps)
+            tablet.stamp(badge, "correct horse", stamps)
+        tablet.sync(shop.address)
+        assert shop.plant.order([{"kind": "release", "part": "A"}], key="ship", by="ana")["verdict"] == "accepted"
+        tablet.sync(shop.address)
+        reading = tablet.reading("A")
+        assert [it.warrants for it in reading.stamps] == [[lib.warrant_of(badge)]] and reading.revisions[0].needs
+        assert [it.stamp.role for it in tablet.trail("A") if it.stamp] == ["inspector", "inspector"]

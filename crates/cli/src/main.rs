@@ -11,8 +11,8 @@ mod progress;
 
 use clap::Parser;
 use commands::{
-    archiving, auditing, backup, builds, enrolling, exchange, founding, ordering, reading, recalling, recalls,
-    recording, resolving, retiring, root, serve, status, tables, tokens, work,
+    archiving, auditing, backup, badges, builds, enrolling, exchange, founding, ordering, reading, recalling, recalls,
+    recording, resolving, retiring, root, serve, stamping, status, tables, tokens, work,
 };
 use std::process::ExitCode;
 
@@ -37,6 +37,10 @@ enum Command {
     Record(recording::Record),
     Order(ordering::Order),
     Plan(recording::Plan),
+    Badge(badges::Badge),
+    Grant(badges::Grant),
+    People(badges::People),
+    Stamp(stamping::Stamp),
     Follow(exchange::Follow),
     Work(work::Work),
     Sync(exchange::Sync),
@@ -84,6 +88,10 @@ impl Command {
             Command::Record(command) => command.run(),
             Command::Order(command) => command.run(),
             Command::Plan(command) => command.run(),
+            Command::Badge(command) => command.run(),
+            Command::Grant(command) => command.run(),
+            Command::People(command) => command.run(),
+            Command::Stamp(command) => command.run(),
             Command::Follow(command) => command.run(),
             Command::Work(command) => command.run(),
             Command::Sync(command) => command.run(),

@@ -26,7 +26,7 @@ pub use input::{
     BadInput, Bearing, Concern, Draft, Heard, News, Order, Place, TurningPoint, Verdict, Verdicts, Warning,
     mark_as_keyed, mark_as_loaded, meet_recalls, parse_patches, seen_for,
 };
-pub use input::{PEOPLE, as_text, check_role, check_sound, from_text};
+pub use input::{PEOPLE, SigningRequest, as_text, check_role, check_sound, from_text, stamp_json};
 pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lanes, Rejudge, Sitting, judge, judge_by};
 pub use ordered::{Rehearsal, Turn, explain, rehearse, turn_of};
 pub use output::{graph, json_value, reading, time_text, trail, trail_after, trail_lines};

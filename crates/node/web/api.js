@@ -1,6 +1,6 @@
 // Calls to the node. The token lives in this tab's session storage, and leaves it only in a header.
 
-/** @import { Component, Counts, Deep, Entry, Graph, Parts, Position, Reading, Recall, Search, Status, Writers } from "./shapes.js" */
+/** @import { Component, Counts, Deep, Entry, Graph, Need, Parts, Position, Reading, Recall, Search, Status, Writers } from "./shapes.js" */
 
 const TOKEN = "twinlaw-token";
 const USES_MAX = 100_000;
@@ -135,6 +135,12 @@ async function marked(signal, inside, direct) {
     const { unreleased_component, stale } = used.get(it.part) ?? {};
     return { ...it, unreleased_component, stale };
   });
+}
+
+/** @type {(signal: AbortSignal, of: Reading, isPast: boolean) => Promise<Need[]>} */
+export async function needs(signal, { part, basis, revisions, stamps }, isPast) {
+  if (!stamps && !revisions.some((it) => it.needs)) return [];
+  return (await json("needs", signal, { part, basis: isPast ? basis : undefined })).needs;
 }
 
 /** @type {(signal: AbortSignal, of: Reading, skip: number, limit: number) => Promise<Graph>} */

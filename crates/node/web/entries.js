@@ -2,7 +2,7 @@
 
 import { clipped, counted, joined, shortId, signed, stated } from "./words.js";
 
-/** @import { Entry, Run, Step } from "./shapes.js" */
+/** @import { Entry, Meaning, Run, Stamp, Step } from "./shapes.js" */
 
 const STEPS_TOLD = 3;
 
@@ -15,7 +15,20 @@ const NOUNS = new Map([
   ["tag", "tag"],
   ["untag", "removed tag"],
   ["count", "count"],
+  ["stamp", "stamp"],
 ]);
+
+/** @type {(meaning: Meaning) => string} */
+export function stampedFor({ means, operation, finding, verdict, revision }) {
+  if (means === "dispose") return `${verdict} of ${shortId(finding ?? "")}`;
+  return means === "revise"
+    ? joined(" ", "the revision", revision)
+    : joined(" of operation ", "the release", operation);
+}
+
+/** Only a receipt shows that a stamp is sound. */
+const claimed = (/** @type {Stamp | undefined} */ stamp) =>
+  stamp ? `Stamp in the name of ${stamp.warrants.at(-1)?.person} as ${stamp.role}, for ${stampedFor(stamp)}` : "Stamp";
 
 /** @type {(step: Step, part: string) => string} */
 export function describeStep(step, part) {
@@ -41,6 +54,10 @@ function action(step, part) {
       return `Void ${step.measurements ? counted(step.measurements.length, "measurement") : suspect}: ${step.text}`;
     case "release":
       return joined(", certificate ", "Release", step.certificate);
+    case "stamp":
+      return claimed(step.stamp);
+    case "grant":
+      return `Warrant ${step.warrants?.at(-1)?.person} as ${step.warrants?.at(-1)?.roles.join(", ")}`;
     case "install":
       return joined(" ", "Install", other, `in ${step.assembly}`);
     case "remove":
@@ -73,6 +90,8 @@ export function describe(entry, part) {
       return `Remove tag ${entry.tag}`;
     case "count":
       return `Count ${entry.counter} by ${entry.delta}`;
+    case "stamp":
+      return claimed(entry.stamp);
     case "correct": {
       const target = shortId(entry.target ?? "");
       return joined(": ", result ? `Correct ${target} to ${result}` : `Withdraw ${target}`, entry.text);

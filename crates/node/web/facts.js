@@ -35,6 +35,7 @@ const GROUNDS = new Map([
   ["open-finding", "with an open finding"],
   ["recalled-lot", "of a recalled lot"],
   ["voided-values", "with voided values"],
+  ["withdrawn-stamp", "with a withdrawn stamp"],
 ]);
 
 const LISTED_MAX = 20;
@@ -149,6 +150,7 @@ export function identity({ revisions, releases, installed_in, tags, counters, en
     ["Lot", listed(fields?.lot ?? [], short)],
     ["Heat", listed(fields?.heat ?? [], short)],
     ["Release", listed(releases, release)],
+    ["Stamps", revisions.length > 0 && !revisions.some(({ needs }) => needs) && "none required"],
     ["Installed in", listed(installed_in, link)],
     ["Tags", listed(tags, text)],
     ["Counters", listed(Object.entries(counters), ([name, total]) => text(`${name}: ${total}`))],

@@ -20,6 +20,7 @@ import { measurementsCard } from "./measurements.js";
 import { partLink, place, position } from "./place.js";
 import { RECALLED, reach, warning } from "./reach.js";
 import { banner, CHECK_EVERY_MS, polling } from "./refresh.js";
+import { stampCards } from "./stamps.js";
 import { joined, label, number, shortId, time } from "./words.js";
 
 /** @import { Entry, Position, Reading, Step } from "./shapes.js" */
@@ -156,6 +157,7 @@ export function partPage(main, part, page) {
       ? await Promise.all([api.reading(signal, part, api.basisOf(entry)), entryAt(signal, part, entry)])
       : [now, null];
     const reading = { ...then, stale: now.stale };
+    const needs = await api.needs(signal, reading, entry !== null);
     if (state.getBoundingClientRect().top < 0) scrollTo({ top: 0 });
     latest = now;
     fill(news);
@@ -167,6 +169,7 @@ export function partPage(main, part, page) {
       isBad && components,
       ...openMatters(reading),
       groundsCard(reading),
+      ...stampCards(reading, needs),
       measurementsCard(reading),
       fieldsCard(reading),
       !isBad && components,

@@ -61,13 +61,24 @@ export type Deep = {
   parts: Record<string, { status: string; open_finding?: boolean } | null>;
 };
 
+export type Meaning = { means: string } & {
+  [name in "operation" | "finding" | "verdict" | "revision"]?: string | null;
+};
+
+export type Warrant = { person: string; key: string; roles: string[]; from: string; until: string };
+
+export type Stamp = Meaning & { role: string; at: string; warrants: Warrant[]; withdrawn?: true };
+
+export type Need = Meaning & { need: string; state: string; stamps: (Omit<Warrant, "roles"> & { at: string })[] };
+
 export type Reading = {
   part: string;
   basis: string;
   entries: number;
   history_hash: string;
   status: string;
-  revisions: { revision: string; plan: string; characteristics: Line[]; demands?: Fields }[];
+  revisions: { revision: string; plan: string; characteristics: Line[]; demands?: Fields; needs?: object }[];
+  stamps?: Stamp[];
   releases: { certificate: string | null; ended: boolean; unmeasured: string[]; unjudged: string[] }[];
   measurements: Record<string, Measured>;
   open_findings: Finding[];
@@ -100,6 +111,8 @@ export type Step = {
   fields?: Fields;
   demands?: Fields;
   having?: Fields;
+  stamp?: Stamp;
+  warrants?: Warrant[];
 } & Texts<
   | "revision"
   | "ref"
@@ -122,6 +135,7 @@ export type Entry = Position & {
   delta?: number;
   fields?: Fields;
   steps?: Step[];
+  stamp?: Stamp;
   blocked_by?: string[];
   attachment?: { name: string; photo: string; length: number };
 } & Texts<"at" | "by" | "source" | "characteristic" | "value" | "unit" | "verdict" | "sample" | "gauge" | "lower"> &

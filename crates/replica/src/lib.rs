@@ -27,7 +27,7 @@ pub use error::{Code, Error, Result};
 pub use export::ExportRequest;
 pub use machine::{Chores, Machine, Output, Readable, Reply};
 pub use overlay::{InRole, JournalCopy, Latest, Offline, Overlay, Shared, Unsealed, UnsealedRuns};
-pub use read::{At, ChangesPage, FindingMarks, FrontierFile, PartStatus, Showing, Trail, WriterStatus};
+pub use read::{At, ChangesPage, FindingMarks, FrontierFile, PartStatus, Showing, Signer, Trail, WriterStatus};
 pub use recall::{Component, Count, Counts, Filter, Listed, PartsPage, Survey, Surveyed, Upkeep, Use, Uses};
 pub use replica::{
     Admission, BackedUp, Excerpt, IncomingLanes, LaneAnswer, Opening, Options, Replica, Sealed, Verification,

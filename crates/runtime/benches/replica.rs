@@ -10,7 +10,9 @@ use site::*;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use twinlaw_history::Role;
+use twinlaw_history::entry::{Action, Unsigned};
+use twinlaw_history::{Formats, Item, Role, seal_suffix};
+use twinlaw_laws::testing::{Person, warrant};
 use twinlaw_runtime::*;
 use twinlaw_store::RealDisk;
 
@@ -18,13 +20,14 @@ const PARTS: usize = 20_000;
 const RUN_PATCHES: usize = 125;
 
 fn main() {
-    let cases: [(&str, fn()); 6] = [
+    let cases: [(&str, fn()); 7] = [
         ("record", recording),
         ("shift", shift),
         ("busy", busy),
         ("excerpt", excerpts),
         ("long", long),
         ("struck", struck),
+        ("stamped", stamped),
     ];
     let wanted = std::env::args().skip(1).find(|argument| !argument.starts_with('-')).unwrap_or_default();
     cases.iter().filter(|(name, _)| name.contains(&wanted)).for_each(|(_, case)| case());
@@ -256,5 +259,94 @@ fn struck() {
         let mut sweep = Sweep::default();
         let sweeping = timed(|| while sweep.step(plant.as_plant()).unwrap().more {}).1;
         println!("for each {which} part: catalogue {:.2?}, sweep {:.2?}", folding / 2_000, sweeping / 2_000);
+    }
+}
+
+/// What shifts of 400 parts cost a plant, and their releases: with no stamps, and with a stamp that each part's plan needs.
+fn stamped() {
+    let site = Site::new();
+    let ana = Person::warranted_by(&site.root, 1, warrant(1, "Ana Costa", &["inspector"]));
+    let mut plants = [None, Some(&ana)].map(|inspector| (finalised_plant(&site), inspector, Costs::default()));
+    // In turns, so that both meet the same noise.
+    for round in 0..40 {
+        let parts = Vec::from_iter((0..400).map(|index| name(round * 400 + index)));
+        for (plant, inspector, costs) in &mut plants {
+            costs.add_shift(&site, plant, &parts, *inspector);
+        }
+    }
+    for (_, inspector, costs) in plants {
+        let which = if inspector.is_some() { "stamped" } else { "plain" };
+        println!("{which} shift: {} bytes of log", costs.bytes / costs.admitting.len() as u64);
+        report(&format!("{which} shift, verify and admit"), costs.admitting);
+        report(&format!("{which} shift, index and catalogue"), costs.tending);
+        report(&format!("{which} tick of 8 releases"), costs.releasing);
+    }
+}
+
+fn finalised_plant(site: &Site) -> Node {
+    let plant = site.plant();
+    let packs = seal_suffix(&site.root, None, vec![Item::Decree(Formats::FINALISED.decree())], false).unwrap();
+    admit(&plant, Arc::new(plant.store().verify_packs(&packs, twinlaw_store::Source::Peer).unwrap()));
+    plant
+}
+
+#[derive(Default)]
+struct Costs {
+    bytes: u64,
+    admitting: Vec<Duration>,
+    tending: Vec<Duration>,
+    releasing: Vec<Duration>,
+}
+
+impl Costs {
+    fn add_shift(&mut self, site: &Site, plant: &Replica, parts: &[String], inspector: Option<&Person>) {
+        let tend = || {
+            maintain(plant);
+            while plant.tend_catalogue().unwrap() == Upkeep::More {}
+        };
+        let plan = |part: &String| {
+            let mut step = revise(part);
+            if inspector.is_some() {
+                step["needs"] =
+                    serde_json::json!({"release": ["inspector"], "dispose": ["mrb"], "revise": ["engineer"]});
+            }
+            step
+        };
+        site.accept(plant, &Vec::from_iter(parts.iter().map(plan)));
+        tend();
+
+        let (tablet, mut rng) = (site.tablet(), Rng::with_seed(self.admitting.len() as u64));
+        let mut spool = tablet.store().spool();
+        let root = plant.store().snapshot().missing(&[(site.root.id(), Default::default())]).collect::<Vec<_>>();
+        root.into_iter().for_each(|pack| spool.append_pack(&pack.unwrap().bytes).unwrap());
+        admit(&tablet, verified(&tablet, spool));
+        fetch(&tablet, plant, &Vec::from_iter(parts.iter().map(String::as_str)));
+        let values = parts.iter().flat_map(|part| [part; RUN_PATCHES]);
+        record(&tablet, &Vec::from_iter(values.map(|part| measure(part, &format!("1.{:04}", rng.u32(1..10_000))))));
+        if let Some(person) = inspector {
+            let signer = Signer { credential: &person.credential, role: "inspector", operation: None };
+            let steps =
+                Vec::from_iter(parts.iter().map(|part| (part.as_str(), &Action::Release { certificate: None })));
+            let stamps = tablet.to_sign(&signer, &steps, NOW_MS).unwrap().into_iter().map(|it| {
+                let says: Unsigned = twinlaw_laws::from_text(&it.stamp).unwrap();
+                twinlaw_laws::stamp_json(&it.part, &says.sign(&it.part, &person.key))
+            });
+            record(&tablet, &Vec::from_iter(stamps));
+        }
+
+        tablet.as_tablet().seal(Vec::new()).unwrap();
+        let (ours, mut spool) = (tablet.store().snapshot(), plant.store().spool());
+        let packs = ours.missing(&[(tablet.identity().id(), Default::default())]).collect::<Vec<_>>();
+        packs.into_iter().for_each(|pack| spool.append_pack(&pack.unwrap().bytes).unwrap());
+        let (range, time) = timed(|| admit(plant, verified(plant, spool)));
+        self.bytes += range.end.0 - range.start.0;
+        self.admitting.push(time);
+        self.tending.push(timed(tend).1);
+        for parts in parts.chunks(8) {
+            let orders = parts.iter().map(|part| site.order(&[release(part)])).collect();
+            let (answers, time) = timed(|| tick(plant, orders));
+            assert_eq!(gists(&answers), ["accepted"; 8]);
+            self.releasing.push(time);
+        }
     }
 }

@@ -32,6 +32,6 @@ pub use twinlaw_ordered::{
 pub use twinlaw_replica::{
     Admission, At, BackedUp, ChangesPage, Code, Component, Count, Counts, Error, Excerpt, ExportRequest, Filter,
     FindingMarks, FrontierFile, InRole, IncomingLanes, LaneAnswer, Listed, Options, PartStatus, PartsPage, Readable,
-    Replica, Reply, Result, Sealed, Showing, Slice, Survey, Surveyed, Trail, Upkeep, Use, Uses, Verification,
+    Replica, Reply, Result, Sealed, Showing, Signer, Slice, Survey, Surveyed, Trail, Upkeep, Use, Uses, Verification,
     VerifyProgress, WriterStatus, unused_revocation,
 };

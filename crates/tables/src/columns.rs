@@ -1,7 +1,7 @@
 //! Each table's columns, for both formats.
 
-use twinlaw_history::entry::{Body, Decimal, FieldsRef, Flag, Time, Verdict};
-use twinlaw_laws::rows::{Disposed, Finding, Measurement};
+use twinlaw_history::entry::{Body, Decimal, FieldsRef, Flag, Meaning, Time, Verdict};
+use twinlaw_laws::rows::{Disposed, Finding, Measurement, Stamped};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -119,6 +119,30 @@ table!(DISPOSITIONS, disposition(row: Disposed<'_>) {
     "writer" Text: row.writer,
     "id" Id: &row.id.0,
 });
+
+table!(STAMPS, stamp(row: Stamped<'_>) {
+    "part" Text: Some(row.part),
+    "means" Word: Some(row.stamp.says.meaning.kind()),
+    "role" Text: Some(&row.stamp.says.role),
+    "person" Text: Some(&row.stamp.says.credential.holder().person),
+    "time" Time: row.stamp.says.at,
+    "withdrawn" Truth: row.is_withdrawn,
+    "operation" Text: if let Meaning::Release { operation } = &row.stamp.says.meaning { operation.as_deref() } else { None },
+    "finding" Word: disposed(row).map(|(finding, _)| finding).as_deref(),
+    "verdict" Word: disposed(row).map(|(_, verdict)| verdict),
+    "revision" Text: if let Meaning::Revise { revision, .. } = &row.stamp.says.meaning { Some(revision) } else { None },
+    "key" Word: Some(&row.stamp.says.credential.holder().key_text()),
+    "warranted_from" Time: row.stamp.says.credential.holder().from,
+    "warranted_until" Time: row.stamp.says.credential.until(),
+    "id" Id: &row.stamp.id().0,
+});
+
+fn disposed(row: &Stamped<'_>) -> Option<(String, &'static str)> {
+    match row.stamp.says.meaning {
+        Meaning::Dispose { finding, verdict } => Some((finding.to_string(), verdict.name())),
+        _ => None,
+    }
+}
 
 fn flag<'a>(row: &Finding<'a>) -> Option<&'a Flag<'a>> {
     if let Body::Flag(flag) = &row.patch.body { Some(flag) } else { None }

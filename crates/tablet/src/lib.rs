@@ -10,6 +10,7 @@ mod listener;
 mod loading;
 mod reading;
 mod recording;
+mod stamping;
 mod status;
 mod tablet;
 #[cfg(test)]
@@ -23,6 +24,7 @@ pub use listener::{Change, Listener};
 pub use loading::*;
 pub use reading::*;
 pub use recording::{Attachment, Concern, Further, Patch, Recorded, Taken, Verdict};
+pub use stamping::{NeedState, Needs, ShownNeed, ShownStamp, Stamp, Stamped, ToSign, Warrant, make_badge, warrant_of};
 pub use status::{Peer, Status, Synced};
 pub use tablet::{Settings, Tablet};
 pub use trail::{Entry, EntryKind, Photo};

@@ -87,7 +87,9 @@ impl Current {
     fn news_in(&mut self, page: ChangesPage) -> Vec<Change> {
         let withheld = page.withheld.iter().filter_map(|part| self.0.remove(part));
         let mut news = Vec::from_iter(withheld.map(|last| Change { stale: true, ..last }));
-        for it in page.changes.into_iter().filter(|it| it.part != twinlaw_laws::RECALLS) {
+        for it in
+            page.changes.into_iter().filter(|it| ![twinlaw_laws::RECALLS, twinlaw_laws::PEOPLE].contains(&&*it.part))
+        {
             let change = Change {
                 part: it.part,
                 status: it.status,

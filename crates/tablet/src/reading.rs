@@ -1,7 +1,7 @@
 //! Readings. Each is taken from the canonical JSON that every node gives, so an app shows just what an auditor would see.
 
 use crate::error::bad;
-use crate::{Component, EntryKind, PartStatus, Result, Tablet, TabletError, Verdict};
+use crate::{Component, EntryKind, Needs, PartStatus, Result, Stamp, Tablet, TabletError, Verdict};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 use std::collections::HashMap;
@@ -62,6 +62,10 @@ records! {
         pub fields: HashMap<String, Vec<String>>,
         #[serde(default)]
         pub fields_left_out: HashMap<String, u64>,
+        /// Those that its accepted orders rest on.
+        #[serde(default)]
+        #[uniffi(default)]
+        pub stamps: Vec<Stamp>,
     }
 
     pub struct Revision {
@@ -75,6 +79,9 @@ records! {
         /// What the fields of a value must be, if it states them.
         #[serde(default)]
         pub demands: HashMap<String, String>,
+        /// With none, no stamp is required.
+        #[uniffi(default)]
+        pub needs: Option<Needs>,
     }
 
     /// One line of a plan. Its limits are absolute and inclusive.

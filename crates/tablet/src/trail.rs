@@ -2,7 +2,7 @@
 
 use crate::error::bad;
 use crate::reading::{passed, time, typed};
-use crate::{Result, Tablet, TabletError};
+use crate::{Result, Stamp, Tablet, TabletError};
 use serde::Deserialize;
 use std::collections::HashMap;
 use std::time::SystemTime;
@@ -19,6 +19,7 @@ pub enum EntryKind {
     Untag,
     Count,
     Correct,
+    Stamp,
     /// An order, as a plant took it.
     Submission,
     Receipt,
@@ -59,6 +60,8 @@ pub struct Entry {
     pub attachment: Option<Photo>,
     #[serde(default)]
     pub fields: HashMap<String, String>,
+    #[uniffi(default)]
+    pub stamp: Option<Stamp>,
 }
 
 #[derive(Debug, Clone, PartialEq, Deserialize, uniffi::Record)]

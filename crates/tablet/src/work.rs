@@ -1,6 +1,6 @@
 //! The work list.
 
-use crate::{Result, Tablet, TabletError};
+use crate::{Result, ShownNeed, Tablet, TabletError};
 use std::collections::BTreeSet;
 pub use twinlaw_laws::{Ground, Status as PartStatus};
 pub use twinlaw_runtime::{Component, Lack, ToDo, Work};
@@ -29,6 +29,8 @@ pub enum Ground {
     RecalledLot,
     /// A void or the recall of a gauge has struck some of an escape's values.
     VoidedValues,
+    /// It is held because a person's stamps were withdrawn.
+    WithdrawnStamp,
 }
 
 #[uniffi::remote(Record)]
@@ -79,6 +81,9 @@ pub struct Work {
     pub revisions: Vec<String>,
     /// In the plan's order: by the field `sequence` of its lines, and else by name, with C2 before C10.
     pub to_do: Vec<ToDo>,
+    /// The stamps that its release needs. With none, no stamp is required.
+    #[uniffi(default)]
+    pub needs: Vec<ShownNeed>,
     /// The part's entries and photos that no plant is known to have saved.
     pub unsent: u64,
 }

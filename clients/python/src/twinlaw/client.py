@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import hashlib
 import json
 import os
 import ssl
@@ -26,6 +27,7 @@ from .types import (
     Listing,
     Loaded,
     LoadMode,
+    Need,
     Order,
     OrderAnswer,
     PartStatus,
@@ -37,7 +39,9 @@ from .types import (
     Step,
     Synced,
     TableOptions,
+    ToSign,
     Uses,
+    Warranted,
     Work,
 )
 
@@ -239,7 +243,7 @@ class Client:
 
     def table(
         self,
-        table: Literal["measurements", "findings", "dispositions"],
+        table: Literal["measurements", "findings", "dispositions", "stamps"],
         output: Path | str,
         **options: Unpack[TableOptions],
     ) -> str:
@@ -264,6 +268,42 @@ class Client:
         """
         asked = _given(part=part, basis=basis, frontier=frontier, photos=photos, as_held=as_held or None)
         self._save("/v1/export", asked, Path(output))
+
+    def needs(self, part: str) -> list[Need]:
+        """How each stamp that the part's release needs stands. It is empty if no stamp is required."""
+        return cast(dict[str, list[Need]], self._json("POST", "/v1/needs", {"part": part}))["needs"]
+
+    def to_sign(
+        self, steps: Iterable[Step], *, credential: str, role: str, operation: str | None = None
+    ) -> list[ToSign]:
+        """Prepares a stamp for each `release`, `dispose` or `revise`, and saves nothing. A badge has the credential."""
+        asked = _given(credential=credential, role=role, operation=operation, steps=list(steps))
+        return cast(dict[str, list[ToSign]], self._json("POST", "/v1/to-sign", asked))["stamps"]
+
+    def stamp(self, stamps: Iterable[ToSign], sign: Callable[[bytes], bytes], *, by: str) -> Recorded | OrderAnswer:
+        """Signs and saves stamps, within 5 minutes of `to_sign`: as patches at a tablet, or as one order at a plant.
+
+        `sign` gives the Ed25519 signature of 32 bytes, so the key can be in a badge or in a smart card.
+        """
+        signed = [(it["part"], it["stamp"], sign(bytes.fromhex(it["digest"])).hex()) for it in stamps]
+        key = f"stamp-{hashlib.sha256(json.dumps([by, signed]).encode()).hexdigest()}"
+        if self.status()["role"] == "tablet":
+            patches = [Patch(kind="stamp", part=part, stamp=it, signature=mark, by=by) for part, it, mark in signed]
+            return self.record(patches, key=key)
+        steps = [Step(kind="stamp", part=part, stamp=it, signature=mark) for part, it, mark in signed]
+        return self.order(steps, key=key, by=by)
+
+    def people(self) -> list[Warranted]:
+        """The warrants that a plant has on the record."""
+        return cast(dict[str, list[Warranted]], self._json("GET", "/v1/people"))["people"]
+
+    def withdraw(self, stamp: str, *, key: str, by: str, text: str, since: str | None = None) -> OrderAnswer:
+        """Withdraws the stamps of a person's public key for good, and holds their parts.
+
+        With `since`, in RFC 3339, the stamps that a plant had before then are spared.
+        """
+        step: Step = {"kind": "recall", "stamp": stamp, "text": text}
+        return self.order([step if since is None else step | {"since": since}], key=key, by=by)
 
     def recall(self, gauge: str, *, key: str, by: str, text: str, since: str | None = None) -> OrderAnswer:
         """Voids a gauge's values on every part, also later ones. `recalls` tells when those held now are done.

@@ -12,10 +12,60 @@ class Attachment(TypedDict):
     base64: str
 
 
+class Needs(TypedDict):
+    """The roles that must stamp each kind of step. For a release, a role may be followed by @ and an operation."""
+
+    release: list[str]
+    dispose: list[str]
+    revise: list[str]
+
+
+class ToSign(TypedDict):
+    """A stamp that lacks only its signature. Show its summary and its warnings before asking for the passphrase."""
+
+    part: str
+    stamp: str
+    digest: str
+    summary: str
+    warnings: list[str]
+    basis: str
+
+
+class NearStamp(TypedDict):
+    """It also has `from`, which is when the person's warrant began."""
+
+    id: str
+    person: str
+    key: str
+    at: str
+    until: str
+
+
+class Need(TypedDict):
+    need: str
+    means: Literal["release", "dispose", "revise"]
+    finding: str | None
+    verdict: str | None
+    state: Literal["met", "missing", "stale", "withdrawn", "expired", "same-person"]
+    stamps: list[NearStamp]
+
+
+class Warranted(TypedDict):
+    """It also has `from`."""
+
+    person: str
+    roles: list[str]
+    until: str
+    key: str
+    registrar: str | None
+    withdrawn: bool
+    credential: str
+
+
 class Patch(TypedDict, total=False):
     """Each kind takes only its own fields. All but `recall` and `end-recall` need a `part`."""
 
-    kind: Required[Literal["measure", "flag", "note", "tag", "untag", "count", "correct"]]
+    kind: Required[Literal["measure", "flag", "note", "tag", "untag", "count", "correct", "stamp"]]
     part: Required[str]
     by: str
     at: str
@@ -36,6 +86,8 @@ class Patch(TypedDict, total=False):
     ref: str
     severity: str
     attachment: Attachment
+    stamp: str
+    signature: str
     tag: str
     counter: str
     delta: int
@@ -71,6 +123,8 @@ class Step(TypedDict, total=False):
             "recall",
             "end-recall",
             "resolve",
+            "stamp",
+            "grant",
         ]
     ]
     part: str
@@ -85,7 +139,7 @@ class Step(TypedDict, total=False):
     text: str
     hold: str
     finding: str
-    verdict: Literal["use-as-is", "rework", "repair", "scrap", "no-defect"]
+    verdict: Literal["use-as-is", "rework", "repair", "scrap", "no-defect", "rework-verified"]
     measurements: list[str]
     gauge: str
     certificate: str
@@ -95,6 +149,10 @@ class Step(TypedDict, total=False):
     entries: list[str]
     recall: str
     ended: str
+    needs: Needs
+    stamp: str
+    signature: str
+    credential: str
 
 
 class Concern(TypedDict):
@@ -263,6 +321,7 @@ class Revision(TypedDict):
     characteristics: list[Characteristic]
     fields: NotRequired[dict[str, str]]
     demands: NotRequired[dict[str, str]]
+    needs: NotRequired[Needs]
 
 
 class Reading(TypedDict):
@@ -279,6 +338,7 @@ class Reading(TypedDict):
     scrapped: list[str]
     holds: list[Hold]
     contests: list[dict[str, Any]]
+    stamps: NotRequired[list[dict[str, Any]]]
     tags: list[str]
     counters: dict[str, str]
     installed_in: list[str]
@@ -295,7 +355,7 @@ class Reading(TypedDict):
     mismatched: NotRequired[list[dict[str, str]]]
 
 
-Ground = Literal["open-finding", "recalled-lot", "voided-values"]
+Ground = Literal["open-finding", "recalled-lot", "voided-values", "withdrawn-stamp"]
 
 
 class Component(TypedDict):
@@ -318,6 +378,7 @@ class Work(TypedDict):
     stale: bool
     revisions: list[str]
     to_do: list[ToDo]
+    needs: NotRequired[list[Need]]
     unsent: int
 
 

@@ -22,3 +22,7 @@ Tag = _generated.UniffiEnumVariantPatchTag
 Untag = _generated.UniffiEnumVariantPatchUntag
 Count = _generated.UniffiEnumVariantPatchCount
 Correct = _generated.UniffiEnumVariantPatchCorrect
+
+# The same for `Stamped.RELEASE` and `Stamped.DISPOSE`.
+Release = _generated.UniffiEnumVariantStampedRelease
+Dispose = _generated.UniffiEnumVariantStampedDispose

@@ -5,8 +5,8 @@ use crate::world::*;
 use serde_json::{Value, json};
 use twinlaw_history::entry::{Action, Disposition, Meaning, Stamp, Time, Warrant};
 use twinlaw_history::{Formats, Identity, Item, SecretKey};
-use twinlaw_laws::testing::{Person, meaning_of, stamp_json, warrant};
-use twinlaw_laws::{Laws, Order, RECALLS, Withdrawal};
+use twinlaw_laws::testing::{Person, meaning_of, warrant};
+use twinlaw_laws::{Laws, Order, RECALLS, Withdrawal, stamp_json};
 
 const OTHER_PART: &str = "PN-48213/SN-0012346";
 const RELEASE: Meaning = Meaning::Release { operation: None };

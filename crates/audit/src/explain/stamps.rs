@@ -23,14 +23,11 @@ pub(super) fn grant(credential: &Credential) -> String {
 }
 
 pub(super) fn needs(needs: &Needs) -> String {
-    let lists = [("release", &needs.release), ("dispose", &needs.dispose), ("revise", &needs.revise)];
-    let told =
-        lists.map(|(kind, all)| format!("{kind}: {}", if all.is_empty() { "none".into() } else { all.join(", ") }));
-    format!(", with needs for stamps ({})", told.join("; ").escape_debug())
+    format!(", with needs for stamps ({})", needs.to_string().escape_debug())
 }
 
 fn need(need: &ShownNeed) -> String {
-    let subject = match need.finding.zip(need.verdict.as_ref()) {
+    let subject = match need.finding.as_ref().zip(need.verdict.as_ref()) {
         Some((finding, verdict)) => format!("finding {finding:.12} as {verdict}"),
         None if need.means == "revise" => "the revision".to_owned(),
         None => "the release".to_owned(),

@@ -3,6 +3,7 @@
 pub mod archiving;
 pub mod auditing;
 pub mod backup;
+pub mod badges;
 pub mod builds;
 mod dry_run;
 pub mod enrolling;
@@ -22,6 +23,7 @@ pub mod root;
 mod serials;
 pub mod serve;
 mod short_ids;
+pub mod stamping;
 pub mod status;
 pub mod tables;
 mod tablets;

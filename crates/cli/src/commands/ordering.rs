@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use twinlaw_history::entry::{Action, Suspect, Voided};
+use twinlaw_history::entry::{Action, STAMP_FIELD, Suspect, Voided};
 use twinlaw_history::{Basis, Height};
 use twinlaw_runtime::ORDER_BYTES_MAX;
 
@@ -161,6 +161,10 @@ pub fn doubt_of(node: &Client, suspect: &Suspect) -> Option<String> {
             query.append_pair("gauge", gauge);
             format!("this plant has no measurement by gauge {gauge:?}: check its name")
         }
+        Suspect::Lot(lot) if let Some(key) = lot.get(STAMP_FIELD) => {
+            query.append_pair("field", &format!("{STAMP_FIELD}={key}"));
+            format!("this plant has no stamp by the key {key}: check it against `twinlaw people`")
+        }
         Suspect::Lot(lot) => {
             query.extend_pairs(lot.iter().map(|(name, text)| ("field", format!("{}={text}", name.replace('=', "_")))));
             format!("this plant has no part with {:?}: check its spelling", suspect.label())
@@ -171,7 +175,7 @@ pub fn doubt_of(node: &Client, suspect: &Suspect) -> Option<String> {
 }
 
 /// An order with its steps once for each part. All else stays as it was typed, for the plant to check.
-fn for_each_part(order: &[u8], parts: &BTreeSet<String>) -> Result<Vec<u8>> {
+pub fn for_each_part(order: &[u8], parts: &BTreeSet<String>) -> Result<Vec<u8>> {
     #[derive(serde::Deserialize)]
     struct Steps<'a> {
         #[serde(borrow)]

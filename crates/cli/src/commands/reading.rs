@@ -1,6 +1,7 @@
 //! Reading a part.
 
 use super::short_ids::{self, Kind, Names};
+use super::stamping::describe_needs;
 use super::{Target, entries, grounds, number, read_input, recalls};
 use crate::client::Answer;
 use crate::output::{self, fields, items, section, short, table, words};
@@ -130,15 +131,23 @@ impl Read {
             output::warn(staleness);
             return Ok(());
         }
-        output::lines(if self.deep {
-            describe_deep(&self.at.post("/v1/reading", asked)?.json()?)
+        let (lines, reading) = if self.deep {
+            let mut deep = self.at.post("/v1/reading", asked)?.json()?;
+            (describe_deep(&deep), deep["reading"].take())
         } else {
             let (reading, deep) = self.at.read_with_components(self.laws)?;
-            describe_reading(&reading, &deep)
-        })?;
+            (describe_reading(&reading, &deep), reading)
+        };
+        let has_needs = has_needs(&reading) || reading["stamps"].is_array();
+        let needs = if has_needs { self.at.post("/v1/needs", json!({}))?.json()? } else { Value::Null };
+        output::lines([lines, section("stamps", describe_needs(items(&needs["needs"])))].concat())?;
         output::warn(staleness);
         Ok(())
     }
+}
+
+fn has_needs(reading: &Value) -> bool {
+    items(&reading["revisions"]).iter().any(|revision| revision["needs"].is_object())
 }
 
 fn describe_deep(deep: &Value) -> Vec<String> {
@@ -162,6 +171,14 @@ fn describe_reading(reading: &Value, deep: &Value) -> Vec<String> {
         ("part", text("part")),
         ("status", grounds::status(reading, deep, &components)),
         ("revision", words(&revisions)),
+        (
+            "stamps",
+            if number(&reading["laws"]) >= Laws::Six.number() && !has_needs(reading) {
+                "none required".into()
+            } else {
+                String::new()
+            },
+        ),
         ("installed in", text("installed_in")),
         ("components", text("components")),
         ("fields", text("fields")),

@@ -5,24 +5,29 @@ use super::{No, Target, dry_run, instant};
 use crate::client::Client;
 use crate::output::{self, items, table, words};
 use crate::progress;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use twinlaw_history::Hash;
 use twinlaw_history::entry::{Fields, PlainField, Suspect, is_same_gauge};
+use twinlaw_laws::Withdrawal;
 
 const POLL: Duration = Duration::from_millis(50);
 
-/// Hold every part of a lot, or void a gauge's measurements, also those that reach a plant later
+/// Hold every part of a lot, void a gauge's measurements, or withdraw a key's stamps, also those that reach a plant later
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("suspect").required(true).args(["gauge", "fields"]))]
+#[command(group = clap::ArgGroup::new("suspect").required(true).args(["gauge", "fields", "stamp"]))]
 pub struct Recall {
     #[command(flatten)]
     target: Target,
     /// The gauge's name. Case and spaces make no difference
     #[arg(long)]
     gauge: Option<String>,
-    /// Spare the gauge's values that are known to be older than this: RFC 3339, or a day in UTC such as 2026-03-01
+    /// Withdraw the stamps of this key for good, and hold their parts. `twinlaw people` lists the keys
+    #[arg(long, value_name = "KEY", conflicts_with = "end")]
+    stamp: Option<Hash>,
+    /// Spare the gauge's values, or the key's stamps, that are known to be older than this: RFC 3339, or a day in UTC such as 2026-03-01
     #[arg(long, value_name = "TIME", value_parser = instant, conflicts_with_all = ["fields", "end"])]
     since: Option<String>,
     /// The lot: each part that has this field, such as heat=H-9. Repeat it for the parts that have several
@@ -50,14 +55,22 @@ pub struct Recall {
 
 impl Recall {
     pub fn run(self) -> Result<()> {
-        let Recall { target, gauge, since, fields, key, by, text, end, no_wait, dry_run } = self;
+        let Recall { target, gauge, stamp, since, fields, key, by, text, end, no_wait, dry_run } = self;
         let [key, by, text] = [key, by, text].map(|given| given.unwrap_or_else(|| "a dry run".into()));
-        let suspect = gauge.map(Suspect::Gauge).unwrap_or(Suspect::Lot(Fields::parse_sought(&fields)?));
+        let lot = match stamp {
+            Some(Hash(key)) => {
+                let since = since.as_deref().map(twinlaw_laws::instant).transpose();
+                Withdrawal { key, since: since.map_err(|cause| anyhow!("--since: {cause}"))? }.lot()
+            }
+            None => Fields::parse_sought(&fields)?,
+        };
+        let suspect = gauge.map_or(Suspect::Lot(lot), Suspect::Gauge);
         let (field, value) = match &suspect {
             Suspect::Gauge(gauge) => ("gauge", json!(gauge)),
             Suspect::Lot(lot) => ("having", json!(BTreeMap::from_iter(lot.iter()))),
         };
-        let mut step = json!({ "kind": if end { "end-recall" } else { "recall" }, field: value, "text": text });
+        let (named_by, name) = stamp.map_or((field, value.clone()), |key| ("stamp", json!(key)));
+        let mut step = json!({ "kind": if end { "end-recall" } else { "recall" }, named_by: name, "text": text });
         since.into_iter().for_each(|since| step["since"] = since.into());
         let (node, order) = (target.connect()?, json!({ "key": key, "by": by, "steps": [step] }));
         let check_name = || output::warn(progress::of_step("checking its name", || doubt_of(&node, &suspect)));

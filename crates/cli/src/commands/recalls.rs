@@ -8,6 +8,8 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use twinlaw_history::Hash;
+use twinlaw_history::entry::STAMP_FIELD;
 
 const PAGE_PARTS: &str = "10000";
 
@@ -68,6 +70,7 @@ pub fn describe_status(part: &Value) -> String {
         Some("open-finding") => ", with an open finding".to_owned(),
         Some("recalled-lot") => ", of a recalled lot".to_owned(),
         Some("voided-values") => ", with voided values".to_owned(),
+        Some("withdrawn-stamp") => ", with a withdrawn stamp".to_owned(),
         _ => format!(", {}", words(ground)),
     });
     standing(part) + &String::from_iter(grounds) + &inside.unwrap_or_default()
@@ -122,6 +125,9 @@ pub struct Parts {
     /// That have this field on a patch or from an order, such as heat=H-9. Repeat it for several
     #[arg(long = "field", value_name = "NAME=TEXT")]
     fields: Vec<String>,
+    /// That have a stamp by this key, or by anyone whom it warranted. `twinlaw people` lists the keys
+    #[arg(long, value_name = "KEY")]
+    stamp: Option<Hash>,
     /// That rest on a value from a file which may be a voided, withdrawn or corrected one again
     #[arg(long)]
     in_question: bool,
@@ -131,7 +137,8 @@ impl Parts {
     /// It prints nothing until it has every page, so a list is never cut short unnoticed.
     pub fn run(self) -> Result<()> {
         let list = work_list(&self.to.target.connect()?)?;
-        let Parts { to, statuses, prefix, tag, gauge, writer, fields, in_question } = self;
+        let Parts { to, statuses, prefix, tag, gauge, writer, mut fields, stamp, in_question } = self;
+        fields.extend(stamp.map(|key| format!("{STAMP_FIELD}={key}")));
         let (node, status) = (to.target.connect()?, (!statuses.is_empty()).then(|| statuses.join(",")));
         let filters = [("status", status), ("prefix", prefix), ("tag", tag), ("gauge", gauge), ("writer", writer)];
         let filters = filters.into_iter().chain([("in_question", in_question.then(|| "true".to_owned()))]);

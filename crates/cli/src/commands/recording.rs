@@ -249,6 +249,9 @@ pub struct Plan {
     /// A field of each part, such as heat=H-9, by which a recall then finds it. Give it once for each
     #[arg(long = "field", value_name = "NAME=TEXT", value_parser = field)]
     fields: Vec<(String, String)>,
+    /// The roles that must stamp a step, such as release=inspector,engineer. Give it for each of release, dispose and revise
+    #[arg(long = "needs", value_name = "STEP=ROLES", value_parser = needs)]
+    needs: Vec<(String, Vec<String>)>,
     /// The order's key. Submitting it twice takes effect once
     #[arg(long)]
     key: String,
@@ -265,12 +268,22 @@ fn field(text: &str) -> Result<(String, String)> {
     Ok((name.to_owned(), text.to_owned()))
 }
 
+fn needs(text: &str) -> Result<(String, Vec<String>)> {
+    let (step, roles) = text.split_once('=').context("expected STEP=ROLES, such as release=inspector,engineer")?;
+    Ok((step.to_owned(), roles.split(',').map(str::trim).filter(|role| !role.is_empty()).map(String::from).collect()))
+}
+
 impl Plan {
     pub fn run(self) -> Result<()> {
         let plan = self.source.convert(Options::default(), twinlaw_files::plan)?;
         let given = Vec::from_iter(self.fields.iter().map(|(name, text)| (&**name, &**text)));
         let steps = self.parts.iter().map(|part| plan.steps(part, &self.revision, self.rename, &given));
-        let steps = Vec::from_iter(steps.collect::<Result<Vec<_>, _>>()?.into_iter().flatten());
+        let mut steps = Vec::from_iter(steps.collect::<Result<Vec<_>, _>>()?.into_iter().flatten());
+        let mut needs = std::collections::BTreeMap::<_, Vec<_>>::new();
+        self.needs.into_iter().for_each(|(step, roles)| needs.entry(step).or_default().extend(roles));
+        for step in steps.iter_mut().filter(|step| step["kind"] == "revise" && !needs.is_empty()) {
+            step["needs"] = json!(needs);
+        }
         output::warn(&plan.warnings);
         output::exact(&format!("{}\n", json!({ "key": self.key, "by": self.by, "steps": steps })))
     }

@@ -1,6 +1,7 @@
 //! What is left to do at a tablet.
 
 use super::recalls::describe_status;
+use super::stamping::needs_in_brief;
 use super::{Target, number};
 use crate::output::{counted, items, table, words};
 use anyhow::{Context, Result};
@@ -46,10 +47,15 @@ fn describe(parts: &[Value]) -> Vec<String> {
             ([], _) => "nothing to measure".to_owned(),
             (to_do, _) => format!("to measure: {}", Vec::from_iter(to_do.iter().map(describe_to_do)).join(", ")),
         };
-        [words(&part["part"]), status, unsent.unwrap_or_default(), to_do]
+        [words(&part["part"]), status, unsent.unwrap_or_default(), to_do, needs_in_brief(items(&part["needs"]))]
     };
     let unfinished = parts.iter().filter(|part| !items(&part["to_do"]).is_empty()).count();
     let total = format!("{}, {unfinished} with something to measure", counted(parts.len() as u64, "part", "parts"));
+    let stamps = match parts.iter().filter(|part| items(&part["needs"]).iter().any(|it| it["state"] != "met")).count() {
+        _ if parts.iter().all(|part| part["needs"].is_null()) => "no stamps required".to_owned(),
+        count => format!("{count} to stamp"),
+    };
+    let total = format!("{total}, {stamps}");
     table(parts.iter().map(row)).into_iter().chain([total]).collect()
 }
 

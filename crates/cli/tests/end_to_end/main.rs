@@ -35,6 +35,7 @@ mod repeats;
 mod resuming;
 mod roaming;
 mod short_ids;
+mod stamps;
 mod stored;
 mod thefts;
 mod tutorial;

@@ -68,7 +68,7 @@ fn each_value_has_its_verdict_and_a_part_can_be_released_once_nothing_is_left_to
     assert_eq!(
         site.run("work --data bay").ok().split_whitespace().collect::<Vec<_>>().join(" "),
         "A nonconforming to measure: C2 sample 3 (rework), C2 sample 4 (voided), C10 (mismatched), finish (unjudged) \
-         1 part, 1 with something to measure"
+         1 part, 1 with something to measure, no stamps required"
     );
     let fix = |index: usize| json!({ "kind": "correct", "part": "A", "target": first["ids"][index], "text": "seen", "verdict": "pass" });
     let in_vain = [

@@ -13,7 +13,7 @@ pub const STAMP_FIELD: &str = "twinlaw/stamp";
 pub const STAMP_SINCE_FIELD: &str = "twinlaw/stamp-since";
 
 /// The roles that must stamp each kind of step while a revision stands. Each list ascends.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Needs {
     /// A role may be followed by `@` and an operation.
     pub release: Vec<String>,
@@ -45,6 +45,15 @@ pub struct Unsigned {
 pub struct Stamp {
     pub says: Unsigned,
     pub signature: [u8; 64],
+}
+
+impl std::fmt::Display for Needs {
+    /// Such as `release: inspector, engineer; dispose: none; revise: engineer`.
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [release, dispose, revise] = [&self.release, &self.dispose, &self.revise]
+            .map(|all| if all.is_empty() { "none".into() } else { all.join(", ") });
+        write!(f, "release: {release}; dispose: {dispose}; revise: {revise}")
+    }
 }
 
 impl Codec for Needs {

@@ -19,7 +19,7 @@ pub use loading::Bearing;
 pub use order::Order;
 pub use patch::{Draft, instant, parse_patches};
 pub use seen::{mark_as_keyed, mark_as_loaded, seen_for};
-pub use stamp::{PEOPLE, as_text, check_role, check_sound, from_text};
+pub use stamp::{PEOPLE, SigningRequest, as_text, check_role, check_sound, from_text, stamp_json};
 pub use timing::meet_recalls;
 pub use verdict::{Concern, Verdict, Verdicts};
 pub use warning::Warning;
@@ -41,6 +41,8 @@ pub enum Place {
     /// An index into an order's `steps`.
     Step(usize),
     Order,
+    /// A call for stamps to sign.
+    Request,
 }
 
 impl std::fmt::Display for Place {
@@ -49,6 +51,7 @@ impl std::fmt::Display for Place {
             Place::Line(line) => write!(f, "line {line}"),
             Place::Step(index) => write!(f, "steps[{index}]"),
             Place::Order => f.write_str("order"),
+            Place::Request => f.write_str("the body"),
         }
     }
 }

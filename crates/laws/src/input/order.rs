@@ -56,12 +56,16 @@ impl Order {
         let of_order = |fault: Fault| fault.at(Place::Order);
         let value = Value::parse(without_byte_order_mark(json));
         let value = value.map_err(|error| of_order(format!("malformed JSON: {error}").into()))?;
-        let (mut order, steps) = Order::without_steps(&value).map_err(of_order)?;
+        let (order, steps) = Order::without_steps(&value).map_err(of_order)?;
+        order.with_steps(steps)
+    }
+
+    pub(super) fn with_steps(mut self, steps: &[Value<'_>]) -> Result<Order, BadInput> {
         for (index, value) in steps.iter().enumerate() {
-            order.push(value).map_err(|fault| fault.at(Place::Step(index)))?;
+            self.push(value).map_err(|fault| fault.at(Place::Step(index)))?;
         }
-        order.id = order_id(&order.key, &order.by, order.steps());
-        Ok(order)
+        self.id = order_id(&self.key, &self.by, self.steps());
+        Ok(self)
     }
 
     /// An order made without JSON. The caller keeps to the format's limits, gives at least one step, leaves each

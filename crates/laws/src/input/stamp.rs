@@ -1,7 +1,7 @@
 //! Stamps, credentials and needs as users send them, and the checks of the node that first records one.
 
-use super::Fault;
 use super::object::{Object, Value, quoted};
+use super::{BadInput, Fault, Order, Place, without_byte_order_mark};
 use crate::state::{CLOCK_TOLERANCE_MS, Occasion, ascending};
 use crate::{State, time_text};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
@@ -21,6 +21,42 @@ pub fn as_text(value: &impl Codec) -> String {
 pub fn from_text<T: Codec>(text: &str) -> Result<T, &'static str> {
     let bytes = URL_SAFE_NO_PAD.decode(text).ok();
     bytes.and_then(|bytes| T::from_cbor(&bytes).ok()).ok_or("copy it whole from where twinlaw gave it")
+}
+
+/// A stamp as a patch or a step.
+pub fn stamp_json(part: &str, stamp: &Stamp) -> serde_json::Value {
+    serde_json::json!({"kind": "stamp", "part": part, "stamp": as_text(&stamp.says), "signature": hex::encode(stamp.signature)})
+}
+
+/// A person's call for stamps to sign.
+#[derive(Debug, Clone)]
+pub struct SigningRequest {
+    pub credential: Credential,
+    pub role: String,
+    pub operation: Option<String>,
+    /// Only its steps mean anything.
+    pub order: Order,
+}
+
+impl SigningRequest {
+    pub fn parse(json: &[u8]) -> Result<SigningRequest, BadInput> {
+        let value = Value::parse(without_byte_order_mark(json));
+        let value = value.map_err(|error| Fault::from(format!("malformed JSON: {error}")).at(Place::Request))?;
+        let head = || {
+            let o = value.object()?;
+            o.allow(&["credential", "role", "operation", "steps"], &[])?;
+            let credential = o.required("credential", |it| it.parsed("credential", from_text))?;
+            Ok((
+                credential,
+                o.required("role", Value::name)?,
+                o.optional("operation", Value::name)?,
+                o.required("steps", Value::list)?,
+            ))
+        };
+        let (credential, role, operation, steps) = head().map_err(|fault: Fault| fault.at(Place::Request))?;
+        let order = Order::new(String::new(), String::new(), Vec::new(), []).with_steps(steps)?;
+        Ok(SigningRequest { credential, role: role.to_owned(), operation: operation.map(str::to_owned), order })
+    }
 }
 
 /// Of a patch or a step.

@@ -4,6 +4,7 @@ mod answer;
 mod cycle;
 mod judge;
 mod kept;
+mod meaning;
 mod objections;
 mod rehearse;
 mod rejudge;

@@ -187,22 +187,27 @@ fn lift(o: &mut Objections, state: &State, typed: &str) -> Result<Outcome, Block
     }
 }
 
-fn dispose(o: &mut Objections, state: &State, typed: &str, verdict: Disposition) -> Result<Outcome, Blocked> {
-    let (evidence, decisions) = (&state.evidence, &state.decisions);
+/// The finding that an id or a `ref` resolves to.
+pub(super) fn finding_named(o: &Objections, state: &State, typed: &str) -> Result<EntryId, Blocked> {
+    let evidence = &state.evidence;
     let is_finding = |id: &EntryId| evidence.subject(id).is_some_and(|subject| state.examiner().is_finding(subject));
-    let finding = match (typed.parse().ok().filter(is_finding), evidence.flags_by_reference.get(typed)) {
-        (Some(finding), _) => finding,
-        (None, None) => return Err(o.blocked(Reason::NoSuchFinding, names([typed]))),
+    match (typed.parse().ok().filter(is_finding), evidence.flags_by_reference.get(typed)) {
+        (Some(finding), _) => Ok(finding),
+        (None, None) => Err(o.blocked(Reason::NoSuchFinding, names([typed]))),
         (None, Some(flags)) => {
             let mut examiner = state.examiner();
             let stands = |id: &&EntryId| !examiner.is_left_to_a_copy(evidence.flags[*id].position);
             match Vec::from_iter(flags.iter().filter(stands))[..] {
-                [] => return Err(o.blocked(Reason::NoSuchFinding, names([typed]))),
-                [flag] => *flag,
-                ref several => return Err(o.blocked(Reason::AmbiguousRef, several.iter().copied().map(entry))),
+                [] => Err(o.blocked(Reason::NoSuchFinding, names([typed]))),
+                [flag] => Ok(*flag),
+                ref several => Err(o.blocked(Reason::AmbiguousRef, several.iter().copied().map(entry))),
             }
         }
-    };
+    }
+}
+
+fn dispose(o: &mut Objections, state: &State, typed: &str, verdict: Disposition) -> Result<Outcome, Blocked> {
+    let (finding, decisions) = (finding_named(o, state, typed)?, &state.decisions);
     if decisions.scrapped.contains(&finding) {
         return Err(o.blocked(Reason::Scrapped, [entry(&finding)].into_iter()));
     }

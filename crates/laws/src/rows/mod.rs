@@ -1,12 +1,14 @@
-//! A lane's measurements, findings and dispositions as rows, each with what the laws make of it.
+//! A lane's measurements, findings, dispositions and stamps as rows, each with what the laws make of it.
 
 mod dispositions;
 mod findings;
 mod measurements;
+mod stamps;
 
 pub use dispositions::Disposed;
 pub use findings::{About, Finding};
 pub use measurements::Measurement;
+pub use stamps::Stamped;
 
 use crate::State;
 use crate::state::{Examiner, Subject};
@@ -67,8 +69,7 @@ impl<'a> Replayed<'a> {
 impl<'a> Mesh<'a> {
     /// None if no row of the part can match. The state may be a sifted one.
     fn new(selection: &'a Selection, state: &State) -> Option<Mesh<'a>> {
-        let has = |field| state.sought_field_sets().any(|set| set.borrowed().states(field));
-        selection.fields.iter().all(has).then_some(Mesh(selection))
+        selection.fields.iter().all(|field| state.states(field)).then_some(Mesh(selection))
     }
 
     fn passes(&self, characteristic: Option<&[u8]>, gauge: Option<&[u8]>, fields: FieldsRef<'_>, at: Time) -> bool {

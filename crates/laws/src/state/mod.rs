@@ -190,10 +190,15 @@ impl State {
 
     /// Whether it has each of these in some spelling, among [`State::fields`] or on the lines of its plans. A stamp gives it [`STAMP_FIELD`].
     pub fn has_fields(&self, sought: &Fields) -> bool {
-        sought.iter().all(|field @ (name, text)| {
-            self.sifted().sought_field_sets().any(|set| set.borrowed().states(field))
-                || (name == STAMP_FIELD && self.has_stamp_by(text))
-        })
+        sought.is_empty() || {
+            let sifted = self.sifted();
+            sought.iter().all(|field| sifted.states(field))
+        }
+    }
+
+    pub(crate) fn states(&self, field @ (name, text): (&str, &str)) -> bool {
+        self.sought_field_sets().any(|set| set.borrowed().states(field))
+            || (name == STAMP_FIELD && self.has_stamp_by(text))
     }
 
     /// Whether it was ever measured with this gauge, in any spelling.

@@ -6,6 +6,6 @@ mod random;
 mod site;
 
 pub use doubting::doubting;
-pub use people::{Person, meaning_of, stamp_json, warrant};
+pub use people::{Person, meaning_of, warrant};
 pub use random::{Circumstances, History, PARTS};
 pub use site::Site;

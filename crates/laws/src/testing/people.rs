@@ -1,7 +1,7 @@
 //! People with badges.
 
 use super::Site;
-use crate::{State, as_text};
+use crate::State;
 use serde_json::{Value, json};
 use twinlaw_history::entry::{Credential, Meaning, Stamp, Time, Unsigned, Warrant};
 use twinlaw_history::{Identity, SecretKey};
@@ -43,11 +43,6 @@ impl Person {
     pub fn stamp_at(&self, site: &Site, part: &str, role: &str, meaning: Meaning) -> Stamp {
         self.stamp((part, &site.state(part)), role, meaning, site.now())
     }
-}
-
-/// As a patch or a step.
-pub fn stamp_json(part: &str, stamp: &Stamp) -> Value {
-    json!({"kind": "stamp", "part": part, "stamp": as_text(&stamp.says), "signature": hex::encode(stamp.signature)})
 }
 
 /// What a stamp for a `revise` or a `release` step means.

@@ -3,8 +3,8 @@
 use super::*;
 use twinlaw_history::entry::{Action, Disposition, Meaning, Time, Warrant};
 use twinlaw_history::{Identity, Lane, SecretKey};
-use twinlaw_laws::testing::{Person, meaning_of, stamp_json, warrant};
-use twinlaw_laws::{Check, NeedState, Occasion, Order, RECALLS, Rejudge, UNSTAMPED_HOLD, time_text};
+use twinlaw_laws::testing::{Person, meaning_of, warrant};
+use twinlaw_laws::{Check, NeedState, Occasion, Order, RECALLS, Rejudge, UNSTAMPED_HOLD, stamp_json, time_text};
 
 const RELEASE: Meaning = Meaning::Release { operation: None };
 const DAY_MS: i64 = 86_400_000;

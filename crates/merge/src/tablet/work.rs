@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use twinlaw_exchange::{Delivered, WorkList};
 use twinlaw_files::{SEQUENCE, plan_order};
-use twinlaw_laws::{Ground, State, Status, ToDo};
+use twinlaw_history::entry::Time;
+use twinlaw_laws::{Ground, Occasion, ShownNeed, State, Status, ToDo};
 use twinlaw_replica::recall::awaited::once_recalled;
 use twinlaw_replica::{Component, Result, Showing};
 
@@ -36,6 +37,9 @@ pub struct Work {
     pub revisions: Vec<String>,
     /// In [the plan's order](plan_order). A value that a recall will void does not count.
     pub to_do: Vec<ToDo>,
+    /// The stamps that its release needs. With none, no stamp is required.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub needs: Vec<ShownNeed>,
     /// Its entries and photos that no plant is known to have saved.
     pub unsent: u64,
 }
@@ -49,21 +53,25 @@ pub struct WorkPage {
 }
 
 /// With whether it is an assembly.
-fn of_state(part: &str, state: &State, recalls: &State) -> (Work, bool) {
-    let to_do = once_recalled(recalls, part, state).as_ref().unwrap_or(state).to_do();
+fn of_state(occasion: Occasion<'_>, state: &State, recalls: &State) -> (Work, bool) {
+    let recalled = once_recalled(recalls, occasion.part, state);
+    let (to_do, needs) =
+        (recalled.as_ref().unwrap_or(state).to_do(), recalled.as_ref().unwrap_or(state).needs(occasion));
     let placed = to_do.into_iter().map(|it| (state.field_of_line(&it.characteristic, SEQUENCE), it));
     let mut placed = Vec::from_iter(placed);
     placed.sort_by(|a, b| plan_order((a.0, &a.1.characteristic), (b.0, &b.1.characteristic)));
     let to_do = placed.into_iter().map(|(_, it)| it).collect();
     let revisions = state.revision_names().map(str::to_owned).collect();
     let status = state.status();
-    let work = Work { status: Some(status), grounds: state.grounds(status), revisions, to_do, ..Work::default() };
+    let work =
+        Work { status: Some(status), grounds: state.grounds(status), revisions, to_do, needs, ..Work::default() };
     (work, state.components().next().is_some())
 }
 
 impl Tablet {
     /// Each part is shown as it stands when its turn comes, so that a long list holds up no recording.
-    pub fn work(&self, delivered: &Delivered, query: &WorkQuery) -> Result<WorkPage> {
+    pub fn work(&self, delivered: &Delivered, query: &WorkQuery, now_ms: i64) -> Result<WorkPage> {
+        let (fleet, at) = (self.identity().fleet(), Time::saturating_from_unix_ms(now_ms));
         let mut names = self.names_for(delivered, query)?;
         let has_more = names.len() > query.limit;
         names.truncate(query.limit);
@@ -77,7 +85,8 @@ impl Tablet {
             let showing = withheld.showing(&part)?;
             let shown = match showing {
                 Showing::Withheld => None,
-                _ => reader.state(&part, None, |state, _| of_state(&part, state, &recalls))?,
+                _ => reader
+                    .state(&part, None, |state, _| of_state(Occasion { fleet, part: &part, at }, state, &recalls))?,
             };
             let (work, is_assembly) = shown.unwrap_or_default();
             assemblies.extend(is_assembly.then(|| part.clone()));

@@ -13,14 +13,16 @@ use axum::response::Response;
 use twinlaw_runtime::{Authority, Code, WaitingOrder};
 
 /// Reads that are posted only because what they name does not fit in a URL.
-const POSTED_READS: [&str; 11] = [
+const POSTED_READS: [&str; 13] = [
     "/v1/dry-run",
     "/v1/export",
     "/v1/graph",
     "/v1/held-photos",
     "/v1/known",
+    "/v1/needs",
     "/v1/reading",
     "/v1/table",
+    "/v1/to-sign",
     "/v1/trail",
     "/v1/uses",
     "/v1/values",

@@ -956,3 +956,26 @@ test("the header and a measurement's limits are whole on a phone", () =>
       assert.ok(await shown.evaluate((it) => it.scrollWidth <= it.clientWidth));
     }
   }));
+
+test("a part's page shows each need with who stamped it, and says when no stamp is required", async () => {
+  const [part, secret] = ["stamped", ["--passphrase-file", "passphrase"]];
+  writeFileSync(join(site.folder, "passphrase"), "correct horse");
+  const [key] = site.run("badge", "ana.badge", ...secret).split("\n");
+  const warrant = ["--person", "<b>Ana</b>", "--role", "inspector", "--until", "2100-01-01"];
+  site.run("grant", "--data", "lyon", "ana.badge", "--fleet", "fleet", ...warrant);
+  const needs = { release: ["inspector"], dispose: [], revise: ["engineer"] };
+  await lyon.order(part, { kind: "revise", revision: "A", characteristics: [], needs });
+  await visit(partLink(part), async (page) => {
+    await hasRow(page, "Stamps needed", "inspector", "missing");
+    site.run("stamp", "--data", "lyon", "--badge", "ana.badge", "--role", "inspector", part, ...secret);
+    await lyon.order(part, { kind: "release" });
+    await page.reload();
+    await hasRow(page, "Stamps needed", "met", "<b>Ana</b>", "2100");
+    site.run("recall", "--data", "lyon", "--stamp", `${key}`, "--key", "lost", "--by", "qa", "--text", "lost");
+    await page.reload();
+    await hasRow(page, "Stamps needed", "withdrawn");
+    await hasRow(page, "Stamps that orders rest on", "inspector for the release", "withdrawn");
+    await page.goto(lyon.url + partLink(PART));
+    await card(page, "Part").getByText("none required").waitFor();
+  });
+});

@@ -7,6 +7,7 @@ mod following;
 mod frontier;
 mod reader;
 mod retelling;
+mod stamps;
 mod trail;
 mod trust;
 mod withheld;
@@ -19,6 +20,7 @@ pub use deep::FindingMarks;
 pub use following::{Following, Growth, Joined, Served};
 pub use frontier::FrontierFile;
 pub use reader::{Reader, extended, under};
+pub use stamps::{Signer, TO_SIGN_MAX, ToSign, Warranted};
 pub use trail::Trail;
 pub use withheld::{Showing, Withheld, Withholding};
 pub use writers::WriterStatus;
@@ -174,7 +176,7 @@ impl Replica {
         let (mut held, log) = (Vec::from_iter(reader.unsealed_parts(0).map(str::to_owned)), reader.snapshot.clone());
         drop(reader);
         held.extend(log.all_parts()?);
-        held.retain(|part| part.as_str() > after && part != twinlaw_laws::RECALLS);
+        held.retain(|part| part.as_str() > after && ![twinlaw_laws::RECALLS, twinlaw_laws::PEOPLE].contains(&&**part));
         Ok(BTreeSet::from_iter(held).into_iter().take(limit).collect())
     }
 

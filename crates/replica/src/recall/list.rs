@@ -215,8 +215,8 @@ impl Moment<'_> {
             }
             let status = folded.status();
             let has_status = filter.statuses.is_empty() || filter.statuses.contains(&status);
-            // Every tablet holds the lane of recalls. It is no part, and is listed only if something is amiss there.
-            let is_part = part != twinlaw_laws::RECALLS || status != Status::InWork;
+            // Every tablet holds the lane of recalls. Nor is that of the people a part. Each is listed only if something is amiss there.
+            let is_part = ![twinlaw_laws::RECALLS, twinlaw_laws::PEOPLE].contains(&&*part) || status != Status::InWork;
             if is_part && has_status && tag.is_none_or(|tag| folded.tags.contains(&tag)) {
                 // An earlier release's fold does not say.
                 fold_count += usize::from(filter.in_question);

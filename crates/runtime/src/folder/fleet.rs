@@ -2,7 +2,8 @@ use super::files::{self, ENROLMENT};
 use super::{DataFolder, EnrolmentFile, FolderError, first_decree};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use twinlaw_history::cbor::Codec;
+use twinlaw_history::cbor::{Codec, Malformed};
+use twinlaw_history::entry::{Credential, Warrant};
 use twinlaw_history::{
     Decree, Domain, Enrolment, FleetId, Formats, Identity, Item, Pack, PackBuilder, PublicKey, Role, SecretKey, limits,
 };
@@ -69,6 +70,11 @@ impl FleetFolder {
     /// Whether the fleet has been finalised from its start.
     pub fn was_born_finalised(&self) -> Result<bool, FolderError> {
         Ok(first_decree::read(&self.path)?.is_some())
+    }
+
+    /// Warrants a person. It fails only past a limit of the format.
+    pub fn warrant(&self, warrant: Warrant) -> Result<Credential, Malformed> {
+        Credential::from_root(&self.root, warrant)
     }
 
     /// Enrols a public key, and remembers it under its name.

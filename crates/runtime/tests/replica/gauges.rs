@@ -510,7 +510,7 @@ fn a_value_that_a_held_recall_will_void_finishes_no_work() {
     site.accept(&plant, &[revise("P"), recall("recall")]);
     fetch(&tablet, &plant, &["P", RECALLS]);
     let query = WorkQuery { parts: Some(["P".to_owned()].into()), after: String::new(), limit: 1 };
-    let to_do = || json!(tablet.as_tablet().work(&Default::default(), &query).unwrap().parts[0].to_do);
+    let to_do = || json!(tablet.as_tablet().work(&Default::default(), &query, 0).unwrap().parts[0].to_do);
     assert!(!tablet.awaits_a_recall("P", false));
     record(&tablet, &[live("P")]);
     assert_eq!(to_do(), json!([{ "characteristic": "C1", "sample": null, "why": "voided" }]));

@@ -47,7 +47,7 @@ fn let_go(world: &mut World, tablet: NodeId, plant: NodeId, part: &str) {
 fn work(world: &mut World, tablet: NodeId, parts: Option<&[&str]>) -> Vec<Work> {
     let parts = parts.map(|parts| parts.iter().map(|it| it.to_string()).collect());
     let query = WorkQuery { parts, after: String::new(), limit: 100 };
-    world.replica(tablet).as_tablet().work(&Default::default(), &query).unwrap().parts
+    world.replica(tablet).as_tablet().work(&Default::default(), &query, 0).unwrap().parts
 }
 
 fn tabled(world: &World, node: NodeId) -> Vec<String> {

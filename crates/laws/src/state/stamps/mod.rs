@@ -143,8 +143,7 @@ impl State {
 
     /// Whether one of its stamps has a warrant for the key with this text, in either case.
     pub(crate) fn has_stamp_by(&self, key: &str) -> bool {
-        let sifted = self.sifted();
-        let stamps = sifted.stamps();
+        let stamps = self.stamps();
         let mut warrants = stamps.values().flat_map(|stamp| stamp.says.credential.warrants());
         warrants.any(|warrant| warrant.key_text().eq_ignore_ascii_case(key))
     }

@@ -2,9 +2,10 @@
 
 use super::Occasion;
 use super::checks::{Fitting, Grade, Grader, is_shared_out};
+use crate::state::Subject;
 use crate::{State, time_text};
 use serde::{Deserialize, Serialize};
-use twinlaw_history::entry::{Meaning, STAMP_FIELD, Stamp};
+use twinlaw_history::entry::{Meaning, STAMP_FIELD, Stamp, Unsigned};
 use twinlaw_history::{EntryId, StampId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +35,7 @@ pub struct ShownNeed {
     pub need: String,
     /// `release`, `dispose` or `revise`.
     pub means: String,
-    pub finding: Option<EntryId>,
+    pub finding: Option<String>,
     pub verdict: Option<String>,
     pub state: NeedState,
     pub stamps: Vec<ShownStamp>,
@@ -43,7 +44,7 @@ pub struct ShownNeed {
 /// Times are in RFC 3339. `from` and `until` are those of the person's warrant.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShownStamp {
-    pub id: StampId,
+    pub id: String,
     pub person: String,
     pub key: String,
     pub at: String,
@@ -55,11 +56,48 @@ impl ShownStamp {
     fn of((id, stamp): (StampId, &Stamp)) -> ShownStamp {
         let holder = stamp.says.credential.holder();
         let [at, from, until] = [stamp.says.at, holder.from, holder.until].map(time_text);
-        ShownStamp { id, person: holder.person.clone(), key: holder.key_text(), at, from, until }
+        ShownStamp { id: id.to_string(), person: holder.person.clone(), key: holder.key_text(), at, from, until }
     }
 }
 
 impl State {
+    /// Whether a standing revision asks for such a stamp, or the lift of a hold does.
+    pub fn has_need_of(&self, says: &Unsigned) -> bool {
+        let checks = match &says.meaning {
+            Meaning::Release { .. } => {
+                self.checks_of_a_release().into_iter().filter(|it| it.subject.is_none()).collect()
+            }
+            Meaning::Dispose { finding, verdict } => self.checks_of_a_dispose(*finding, *verdict),
+            Meaning::Revise { .. } => {
+                let for_a_lift =
+                    self.checks_of_a_lift().into_iter().filter(|it| it.subject.as_ref() == Some(&says.meaning));
+                for_a_lift.chain(self.checks_of_a_revise(|| says.meaning.clone())).collect()
+            }
+        };
+        checks.iter().any(|check| check.needs.contains(&&*says.need()))
+    }
+
+    /// How many measurements it has, counting or not.
+    pub fn values(&self) -> usize {
+        self.evidence.rows.len()
+    }
+
+    /// Such as `bore = 12.684`, or a flag's code and text.
+    pub fn finding_in_words(&self, id: &EntryId) -> String {
+        let evidence = &**self.evidence;
+        let Some(subject) = evidence.subject(id) else { return String::new() };
+        let value = match subject {
+            Subject::Measurement(index) => evidence.row(index).value,
+            Subject::Fix(index) => evidence.fixes[index as usize].value,
+            Subject::Flag(index) => {
+                let flag = &evidence.flags[index as usize];
+                return format!("{}: {:.120}", flag.code, flag.text);
+            }
+        };
+        let name = evidence.characteristic_of(subject).map_or("a value", |index| evidence.name(index));
+        value.map_or_else(|| format!("{name} failed"), |value| format!("{name} = {value}"))
+    }
+
     /// What a release needs, and what the lift of a withdrawal's hold needs besides. It is empty if no stamp is required.
     /// A need that a live release has met stays met, unless its stamp is withdrawn.
     pub fn needs(&self, Occasion { fleet, part, at }: Occasion<'_>) -> Vec<ShownNeed> {
@@ -88,14 +126,14 @@ impl State {
             let lacks_people = nearest.iter().all(|(best, _)| *best == Some(Grade::Meets))
                 && !is_shared_out(nearest.iter().map(|(_, all)| all.iter().map(|it| it.1).collect()).collect());
             let disposed = match check.subject {
-                Some(Meaning::Dispose { finding, verdict }) => Some((finding, verdict.to_string())),
+                Some(Meaning::Dispose { finding, verdict }) => Some((finding.to_string(), verdict.to_string())),
                 _ => None,
             };
             let (finding, verdict) = disposed.unzip();
             shown.extend(check.needs.iter().zip(nearest).map(|(need, (best, stamps))| ShownNeed {
                 need: (*need).to_owned(),
                 means: check.subject.as_ref().map_or("release", Meaning::kind).to_owned(),
-                finding,
+                finding: finding.clone(),
                 verdict: verdict.clone(),
                 state: match best {
                     None => NeedState::Missing,

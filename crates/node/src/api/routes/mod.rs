@@ -9,6 +9,7 @@ mod order_stream;
 mod orders;
 mod reads;
 mod recalls;
+mod stamps;
 mod tables;
 mod upkeep;
 mod web;
@@ -71,6 +72,7 @@ fn router(api: &Api) -> Router {
         .merge(orders::routes())
         .merge(reads::routes())
         .merge(recalls::routes())
+        .merge(stamps::routes())
         .merge(tables::routes())
         .merge(upkeep::routes())
         .merge(work_list::routes())

@@ -20,6 +20,7 @@ pub(super) fn routes() -> Router<Api> {
         .route("/v1/trail", by_query_or_body(View::Trail))
         .route("/v1/graph", by_query_or_body(View::Graph))
         .route("/v1/values", by_query_or_body(View::Values))
+        .route("/v1/needs", by_query_or_body(View::Needs))
         .route("/v1/frontier", get(frontier))
         .route("/v1/changes", get(changes))
         .route("/v1/photo", get(photo))
@@ -32,6 +33,7 @@ enum View {
     Trail,
     Graph,
     Values,
+    Needs,
 }
 
 #[derive(serde::Deserialize)]
@@ -106,6 +108,10 @@ async fn read(api: Api, view: View, marks: FindingMarks, asked: Read) -> Answer<
             Ok((flag(is_stale, "twinlaw-stale"), flag(is_recalled, "twinlaw-recalled"), json(reading)).into_response())
         }
         View::Values => fetch_once_held(&api, asked, Replica::counting_values).await.map(json),
+        View::Needs => {
+            let needs = |replica: &Replica, part: &str, at: &At| replica.needs(part, at, twinlaw_runtime::wall_ms());
+            Ok(Json(serde_json::json!({ "needs": fetch_once_held(&api, asked, needs).await? })).into_response())
+        }
         View::Graph => {
             let (skip, limit) = (skip.unwrap_or(0), limit.unwrap_or(limits::GRAPH_PAGE_DEFAULT));
             if limit > limits::GRAPH_PAGE {

@@ -61,7 +61,7 @@ pub(super) fn time(name: &str, text: Option<String>) -> Answer<Option<Time>> {
 async fn table(api: Api, version: Version, asked: Asked, fields: Fields) -> Answer<Response> {
     let Asked { table, format, prefix, characteristic, gauge, since, until, open, frontier, .. } = asked;
     let (format, prefix, open) = (format.unwrap_or_default(), prefix.unwrap_or_default(), open.unwrap_or_default());
-    if open && table == Table::Measurements {
+    if open && matches!(table, Table::Measurements | Table::Stamps) {
         return Err(Problem::bad_input("open is for findings and dispositions"));
     }
     if format == Format::Csv && version < Version::HTTP_11 {

@@ -26,7 +26,7 @@ const FILES: &[(&str, &str, &str)] = files! {
     "text/css; charset=utf-8": "frame.css", "part.css";
     "text/javascript; charset=utf-8": "api.js", "counts.js", "dom.js", "entries.js", "facts.js", "find.js", "fleet.js", "graph.js",
         "grounds.js", "history.js", "main.js", "measurements.js", "part.js", "place.js", "reach.js", "recalls.js",
-        "refresh.js", "words.js";
+        "refresh.js", "stamps.js", "words.js";
 };
 
 pub(super) fn open_routes() -> Router<Api> {
