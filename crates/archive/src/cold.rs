@@ -153,6 +153,11 @@ pub(crate) fn is_watched() -> bool {
     is_listing() || PINS.with_borrow(Option::is_some)
 }
 
+/// Whether a read on this thread may take its answer from another file on the node's own disk, and not from blocks.
+pub fn may_do_without_blocks() -> bool {
+    may_read_disk() && !is_watched()
+}
+
 pub(crate) fn may_read_disk() -> bool {
     SCOPE.with_borrow(|scope| !matches!(scope, Scope::WithoutWaiting))
 }

@@ -70,13 +70,15 @@ impl Archive {
     /// As [`Archive::secure`]. With a `source`, these places are getting the era for the first time, so a copy does not count as mended.
     pub(crate) fn secure_from(&self, source: Option<&Archive>, manifest: &Manifest, depth: Depth) -> Result<Secured> {
         let mut secured = Secured::default();
-        for (object, size_bytes) in manifest.objects() {
+        let sized = Vec::from_iter(manifest.objects().filter(|_| depth == Depth::Size));
+        let mut touches = Vec::from_iter(self.places.iter().map(|place| place.touch_each(&sized).into_iter()));
+        for (object, _) in manifest.objects() {
             self.require_wanted()?;
             let mut sound = None;
-            let looks = Vec::from_iter(self.places.iter().map(|place| {
-                match depth {
-                    Depth::Size => place.touch(object, size_bytes)?,
-                    Depth::Bytes => sound = Some(place.get(object)?),
+            let looks = Vec::from_iter(self.places.iter().zip(&mut touches).map(|(place, touches)| {
+                match touches.next() {
+                    Some(touched) => touched?,
+                    None => sound = Some(place.get(object)?),
                 }
                 // A write that failed half way reads back too.
                 place.settle(&name_of(object))

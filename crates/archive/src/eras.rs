@@ -233,6 +233,23 @@ impl Eras {
         first.unwrap_or_else(|| Ok(self.spans().iter().map(|span| span.directory).collect()))
     }
 
+    /// [Lists](crate::listing) the blocks that say where lanes are, the newest first, as far as they fit in `room_bytes`. With those
+    /// at hand, a lane takes one round trip.
+    pub fn list_lane_rows(&self, mut room_bytes: u64) -> Result<()> {
+        let tables = self.spans().iter().rev().flat_map(|span| [topic::LANE].map(|topic| (&span.directory, topic)));
+        gather(tables.map(|(root, topic)| self.table(root).list(&[topic], &mut room_bytes))).map(drop)
+    }
+
+    /// False if no era up to this one has a run of the part. It reads only the name sets.
+    pub fn may_have_by(&self, part: &str, era: u32) -> Result<bool> {
+        if era == 0 || !self.may_have(part)? {
+            return Ok(false);
+        }
+        let (name, spans) = (Name::of(part), self.spans().iter().take_while(|span| span.first_era <= era));
+        let named = gather(spans.map(|span| self.name_set(span).first((&name.key, &[]), |_, row| name.is_in(row))))?;
+        Ok(named.contains(&Some(true)))
+    }
+
     /// Cold until it can tell whether it has any plan, as far as each directory has at most `limit`.
     pub fn touch_plans(&self, limit: usize) -> Result<()> {
         gather(self.directories().map(|table| table.some((&[topic::PLAN], &[]), limit, &mut Vec::new()))).map(drop)

@@ -25,6 +25,8 @@ struct Rows {
     sorted: Vec<u64>,
     /// How many rows each era has.
     counts: BTreeMap<u32, usize>,
+    /// The last era that has not been read, below the latest that has.
+    last_unread: u32,
 }
 
 /// All manifests that it is given must be of one line, unless it is first given one on which their lines agree.
@@ -50,6 +52,12 @@ impl Rows {
         self.wanted(latest, reach).filter(|era| !self.counts.contains_key(era))
     }
 
+    fn eras_with(&self, key: KeyId) -> impl Iterator<Item = u32> {
+        let first = row(&key.0, 0);
+        let later = self.sorted[self.sorted.partition_point(|row| *row < first)..].iter();
+        later.take_while(move |row| **row - first < ERAS_MAX.into()).map(|row| self.era_of(*row))
+    }
+
     fn era_of(&self, row: u64) -> u32 {
         let latest = self.counts.last_key_value().map_or(0, |(era, _)| *era);
         latest - u32::from((latest as u16).wrapping_sub(row as u16))
@@ -59,9 +67,14 @@ impl Rows {
 impl OrderKeys {
     /// The eras, among those that it has read, that may have an order under this key.
     pub fn eras_with(&self, key: KeyId) -> Vec<u32> {
-        let (rows, first) = (self.0.read(), row(&key.0, 0));
-        let later = rows.sorted[rows.sorted.partition_point(|row| *row < first)..].iter();
-        later.take_while(|row| **row - first < ERAS_MAX.into()).map(|row| rows.era_of(*row)).collect()
+        self.0.read().eras_with(key).collect()
+    }
+
+    /// The last of the eras through `latest` that may have an order under this key, or 0. Any era may that has not been read.
+    pub fn last_era_that_may_have(&self, key: KeyId, latest: u32) -> u32 {
+        let rows = self.0.read();
+        let unread = if rows.counts.contains_key(&latest) { rows.last_unread.min(latest) } else { latest };
+        rows.eras_with(key).filter(|era| *era <= latest).fold(unread, u32::max)
     }
 
     /// Reads some more eras, the latest first, and forgets those out of reach. True once none is left. It waits for the archive.
@@ -89,6 +102,7 @@ impl OrderKeys {
         // A stable sort only merges the stretches that ascend already.
         rows.sorted.sort();
         rows.sorted.shrink_to_fit();
+        rows.last_unread = (1..=latest.era()).rev().find(|era| !rows.counts.contains_key(era)).unwrap_or(0);
         let is_done = rows.unread(latest.era(), reach).next().is_none();
         *self.0.write() = Arc::new(rows);
         Ok(is_done)

@@ -48,7 +48,9 @@ pub use book::{BookRun, Page};
 pub use cache::Cache;
 pub use certificate::{Attestation, Certificate, EraId, SIGNATURES_MAX};
 pub use chain::{Branch, Chain};
-pub use cold::{Cold, ColdBlock, MaybeCold, gather, listing, noting, pinning, unscoped, without_waiting};
+pub use cold::{
+    Cold, ColdBlock, MaybeCold, gather, listing, may_do_without_blocks, noting, pinning, unscoped, without_waiting,
+};
 pub use copies::{Depth, Secured};
 pub use eras::{Eras, OldLane};
 pub use error::{Error, Result};

@@ -77,6 +77,11 @@ pub(crate) enum Message {
     Blocks(Vec<Bytes>),
     /// The sender has got orders for these parts, which are only in the archive.
     Returning(Vec<String>),
+    /// The sender has just read this era back whole from the places with these ids. With none, it begins to.
+    ReadBack {
+        era: twinlaw_archive::EraId,
+        places: Vec<Hash>,
+    },
     /// Asks which pack holds a cause.
     Need(Missing),
     Outcome {
@@ -218,6 +223,7 @@ cbor_enum!(Message, "a kind of message" {
     110 => WantBlocks(hashes),
     111 => Blocks(copies),
     119 => Returning(parts),
+    185 => ReadBack { era, places },
     10 => Outcome { writer, tip, outcome },
     11 => Enclosed(enclosed),
     12 => Want { transfer, want, staged },

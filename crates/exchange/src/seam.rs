@@ -329,6 +329,8 @@ pub enum Notice {
     Settled { start: Option<LogPosition>, parts: Vec<String> },
     /// What a plant now [says of eras](Exchange::say_of_eras).
     Eras(PlantStart, Bytes),
+    /// What a plant has [said](Exchange::say_read_back) of reading an era back.
+    ReadBack(twinlaw_archive::EraId, Vec<twinlaw_history::Hash>),
     /// A tablet's question waits for [`Exchange::ask_sureties`].
     SuretiesWanted,
     /// A plant has told this tablet that these would outlive any one site.

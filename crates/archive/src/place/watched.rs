@@ -117,11 +117,20 @@ impl Watched {
 
     /// Fails unless the place has an object of at least this size, which it does not read.
     pub fn touch(&self, object: Hash, size_bytes: u64) -> Result<()> {
-        self.watch(|| {
-            let name = name_of(object);
-            let last = self.place.get_ranges(&[(name.clone(), size_bytes.saturating_sub(1)..size_bytes)]).pop();
-            last.unwrap_or_else(|| Err(io::ErrorKind::UnexpectedEof.into())).map(drop).map_err(self.failed(&name))
-        })
+        self.touch_each(&[(object, size_bytes)]).remove(0)
+    }
+
+    /// The same for several objects, in one round trip.
+    pub fn touch_each(&self, objects: &[(Hash, u64)]) -> Vec<Result<()>> {
+        let last_bytes = objects.iter().map(|(object, size)| (name_of(*object), size.saturating_sub(1)..*size));
+        let (ranges, mut answers) = (Vec::from_iter(last_bytes), None);
+        let touch = |(name, _): &(String, _)| {
+            self.watch(|| {
+                let last = answers.get_or_insert_with(|| self.place.get_ranges(&ranges).into_iter()).next();
+                last.unwrap_or_else(|| Err(io::ErrorKind::UnexpectedEof.into())).map(drop).map_err(self.failed(name))
+            })
+        };
+        ranges.iter().map(touch).collect()
     }
 
     pub fn settle(&self, name: &str) -> Result<()> {

@@ -73,7 +73,29 @@ impl Table<'_> {
         gather(block?.node()?.children.iter().rev().map(|root| Table { root, ..self }.touch(room_bytes))).map(drop)
     }
 
-    /// The same, but its leaves need only be on disk. They count as they are stored, and are not decoded.
+    /// [Lists](crate::listing) the blocks that have the rows with a prefix, as far as they fit in `room_bytes`. It reads few leaves.
+    pub fn list(self, prefix: &[u8], room_bytes: &mut u64) -> Result<()> {
+        *room_bytes = room_bytes.saturating_sub(self.root.size_bytes.into());
+        if *room_bytes == 0 {
+            return Ok(());
+        }
+        let block = self.blocks.get(self.root, self.used)?;
+        let node = block.node()?;
+        let first = node.seek(prefix);
+        let within = (first..).map_while(|index| node.row(index)).take_while(|(key, _)| key.starts_with(prefix));
+        let children = node.children.iter().skip(first).take(within.count() + 1);
+        let Some(any) = children.clone().next() else { return Ok(()) };
+        if !self.blocks.get(any, self.used)?.node()?.children.is_empty() {
+            return gather(children.map(|root| Table { root, ..self }.list(prefix, room_bytes))).map(drop);
+        }
+        for leaf in children {
+            *room_bytes = room_bytes.saturating_sub(leaf.size_bytes.into());
+            (*room_bytes > 0).then(|| crate::cold::list(ColdBlock(*leaf, self.used)));
+        }
+        Ok(())
+    }
+
+    /// The same as [`Table::touch`], but its leaves need only be on disk. They count as they are stored, and are not decoded.
     pub fn touch_stored(self, room_bytes: &mut u64) -> Result<()> {
         if *room_bytes == 0 {
             return Ok(());

@@ -1,6 +1,7 @@
-//! Fetching a retired part as soon as any plant gets an order for it.
+//! Fetching what a retired part's run needs as soon as any plant gets an order for it.
 //!
 //! That order's tick also has other orders. If the other plants fetched only once it came, all those would wait for the archive.
+//! They need only the lane's heads, and nothing at all if they still have the ends of its dropped runs.
 
 use super::Fetcher;
 use crate::message::Message;
@@ -41,17 +42,33 @@ impl Fetcher {
         if *reads == READS_MAX || (own.is_empty() && named.is_empty()) {
             return;
         }
-        if !own.is_empty() {
-            node.send_to_plants(&Message::Returning(own.iter().cloned().collect()));
+        let (own, named) = (std::mem::take(own), std::mem::take(named));
+        if node.view().floor().is_none() {
+            return;
         }
-        named.append(own);
-        let parts = std::mem::take(named);
-        if node.view().floor().is_some() && !node.is_archive_down() {
-            *reads += 1;
+        *reads += 1;
+        // Plants drop the same history, so the others most likely have the ends that this one has.
+        let find_unlisted = move |host: &dyn Host| {
+            let held = host.store().snapshot();
+            let unlisted =
+                [&own, &named].map(|it| Vec::from_iter(it.iter().filter(|it| !held.has_dropped_ends(it)).cloned()));
+            (own, unlisted)
+        };
+        node.job(Class::Urgent, find_unlisted, |it: &mut Self, node, (own, [told, named])| {
+            if !told.is_empty() {
+                node.send_to_plants(&Message::Returning(told));
+            }
+            if (own.is_empty() && named.is_empty()) || node.is_archive_down() {
+                return it.returning.reads -= 1;
+            }
             let touch = move |host: &dyn Host| {
-                drop(host.touch_lanes(&host.store().snapshot(), &Vec::from_iter(parts.iter().map(String::as_str))));
+                let held = host.store().snapshot();
+                drop((
+                    host.touch_lanes(&held, &Vec::from_iter(own.iter().map(String::as_str))),
+                    held.touch_heads(&named),
+                ));
             };
             node.read(Class::Urgent, touch, |it: &mut Self, _, ()| it.returning.reads -= 1);
-        }
+        });
     }
 }

@@ -92,7 +92,12 @@ impl Exchange {
         self.node.view.floor_position()
     }
 
-    /// An order has come. Every plant fetches those of its parts that have retired, ahead of its tick.
+    /// Tells the linked plants that this one has read an era back whole from the places with these ids, or with none that it begins to.
+    pub fn say_read_back(&mut self, era: twinlaw_archive::EraId, places: Vec<twinlaw_history::Hash>) {
+        self.node.send_to_plants(&crate::message::Message::ReadBack { era, places });
+    }
+
+    /// An order has come. Every plant fetches what it needs of those of its parts that have retired, ahead of its tick.
     pub fn fetch_for_order<'a>(&mut self, parts: impl Iterator<Item = &'a str>) {
         self.cold.on_order(&self.node, parts);
     }

@@ -147,6 +147,7 @@ impl Exchange {
             }
             Message::Tally(tally) if link.mesh => self.arrears.as_mut().map_or(Ok(()), |it| it.on_tally(id, tally))?,
             Message::Confirm(count) if link.mesh => self.arrears.iter_mut().for_each(|it| it.on_confirmed(id, count)),
+            Message::ReadBack { era, places } if link.mesh => self.node.notify(crate::Notice::ReadBack(era, places)),
             Message::Eras(word) if link.mesh => {
                 let plant = (link.peer.id(), link.peer_start);
                 self.node.notify(crate::Notice::Eras(plant, word));
@@ -183,6 +184,7 @@ impl Exchange {
             | Message::WantBlocks(_)
             | Message::Blocks(_)
             | Message::Returning(_)
+            | Message::ReadBack { .. }
             | Message::Place(_)
             | Message::Filler(_)
             | Message::Ready(_)

@@ -182,6 +182,7 @@ impl PlantCore {
                 }
             }
             Notice::Eras(plant, word) => self.on_word_of_eras(plant, &word),
+            Notice::ReadBack(era, places) => self.on_read_back(era, places),
             Notice::SuretiesWanted => self.ask_sureties(),
             Notice::Assured(_) => {}
             Notice::CannotKeep(keeper) => plant.keepers.cannot_keep(keeper),

@@ -13,13 +13,14 @@ mod scrubbing;
 mod strays;
 mod tending;
 
+pub(crate) use dropping::PlannedDrop;
 pub(crate) use leaping::{LeapRule, leap_if_asked};
 pub(crate) use making::{Attested, Writing, Written};
 pub use merging::first_lacked;
 pub use places::{PlaceStatus, STAND_IN, why_it_may_cover};
 pub(crate) use recent::Recent;
 pub(crate) use strays::Searched;
-pub(crate) use tending::{Errand, Report, Tender};
+pub(crate) use tending::{Dropping, Errand, Report, Tender};
 
 use crate::Plant;
 use twinlaw_archive::{Archive, EraId, KeyReach, Manifest, Shape, gather};
@@ -73,8 +74,8 @@ impl Archiving {
         self.budget_bytes / 8
     }
 
-    /// History is dropped while the store, less its cache, is larger. The cache has a quarter of the budget, and the last
-    /// quarter is for merges, bursts, and eras that are late.
+    /// History is dropped while the store, less its cache, is larger. The cache has a quarter of the budget, and the ends of
+    /// dropped runs a sixteenth. The rest is for the reserve, merges, bursts, and eras that are late.
     pub(crate) fn kept_bytes(&self) -> u64 {
         self.budget_bytes / 2
     }
@@ -85,8 +86,9 @@ impl Archiving {
         KeyReach { eras: eras.clamp(1, KEY_REACH.eras.into()) as u32, ..KEY_REACH }
     }
 
-    /// Scales a plant's files and its cache to the budget.
+    /// Scales a plant's files, its cache and its reserve to the budget.
     pub fn fit(&self, options: &mut Options) {
+        options.drop_reserve_bytes_max = self.budget_bytes.max(DISK_BUDGET_BYTES_MIN) / 32;
         let store = &mut options.store;
         store.file_bytes = store.file_bytes.min(self.budget_bytes / 32);
         store.checkpoint_bytes = store.checkpoint_bytes.min(store.file_bytes);

@@ -108,6 +108,11 @@ impl Places {
         self.among(all, least, |index| self.problem(index)).map_err(|why| Error::new(Code::Unreachable, failed(why)))
     }
 
+    /// The ids of the places that count as [copies](Places::copies).
+    pub fn ids_of_copies(&self) -> impl Iterator<Item = Hash> {
+        self.0.iter().enumerate().filter(|(index, _)| self.problem(*index).is_none()).filter_map(|(_, it)| it.id())
+    }
+
     /// The latest eras of all places, and the tips of their rival lines.
     pub fn tips(&self) -> BTreeMap<EraId, &Certificate> {
         let mut tips = Vec::from_iter(self.records().flat_map(Record::tips));

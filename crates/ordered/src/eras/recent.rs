@@ -2,12 +2,16 @@
 //!
 //! A part is *recent* while it has a run in the log. After a start and before each rise of the floor, the plant works out
 //! anew which blocks those parts need. In between, it adds the parts that come back.
+//!
+//! A busy fleet has far more such parts than a cache can hold, and most are never read at this plant. The cache is then *crowded*.
+//! It keeps no part's pages until the log has turned over, and so has room for what this plant does read.
+//! Either way, the rest of the room is for the rows that say where each lane is.
 
 use crate::Plant;
 use foldhash::{HashMap, HashSet};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use twinlaw_archive::{Archive, ColdBlock, gather, listing};
 use twinlaw_history::{Hash, Pack, PlanId};
 use twinlaw_replica::Result;
@@ -15,8 +19,11 @@ use twinlaw_store::{LogPosition, Snapshot};
 
 /// A start looks for parts that have come back only in this much of the log's end.
 const SKIMMED_BYTES_MAX: u64 = 256 << 20;
-/// These bound the work and the memory of one rise.
-const PARTS_MAX: usize = 200_000;
+/// A cache is crowded by more recent parts than one for each so many of its bytes. That bounds the work and the memory of one rise.
+const CACHE_BYTES_PER_PART: u64 = 8 << 10;
+const PARTS_MAX: RangeInclusive<u64> = 32_768..=200_000;
+/// It is crowded too if fewer than one in so many fit.
+const FITTING_ONE_IN: usize = 8;
 const PLANS_MAX: usize = 4_096;
 const BATCH_PARTS: usize = 1_024;
 /// What the cache spends on listing a block.
@@ -30,8 +37,21 @@ pub(crate) struct Recent {
     /// A part joins when an era takes its first run, or when it comes back. The log has been searched this far for each.
     archived_through: LogPosition,
     logged_through: LogPosition,
+    /// The cache counts as crowded while the floor is below this.
+    crowded_until: LogPosition,
     /// None if it must be worked out anew.
     kept: Option<Kept>,
+}
+
+impl Recent {
+    fn give_up(&mut self, next: &Snapshot) {
+        tracing::debug!("the cache is crowded, and keeps no recent parts for a while");
+        *self = Recent { crowded_until: next.position(), ..Recent::default() };
+    }
+
+    fn is_crowded(&self, next: &Snapshot) -> bool {
+        next.floor_position() < self.crowded_until
+    }
 }
 
 /// What the cache keeps for one floor.
@@ -71,27 +91,45 @@ impl Plant {
             match recent.kept.take().filter(|kept| kept.floor == floor && kept.room_bytes >= eighth_bytes / 2) {
                 Some(mut kept) => {
                     let returned = self.note_old_parts(recent, next, recent.logged_through..next.position())?;
-                    recent.logged_through = next.position();
+                    recent.logged_through = if recent.is_crowded(next) { LogPosition(0) } else { next.position() };
                     self.take_parts(next, &mut kept, &returned)?;
                     kept
                 }
                 None => {
-                    let parts = self.recent_parts(recent, next)?;
-                    let (mut kept, mut left_out) = self.choose(next, &parts, 5 * eighth_bytes)?;
-                    if !left_out.is_empty() {
-                        (kept, left_out) =
-                            self.choose(next, &self.by_worth(next, recent, &parts)?, 5 * eighth_bytes)?;
-                        tracing::debug!(recent = parts.len(), left_out = left_out.len(), "the cache lacks room");
-                    }
-                    // They are forgotten until their next run.
-                    left_out.iter().for_each(|part| _ = recent.parts.remove(part));
+                    let mut kept = self.choose_anew(recent, next, 5 * eighth_bytes)?;
+                    let parts_blocks = kept.new.len();
+                    // These only save time, so one that is lost must not stop all drops.
+                    let listed = self.listing(&[kept.room_bytes], |room_bytes| next.list_old_lane_rows(*room_bytes));
+                    let rows = listed.into_iter().flatten().flat_map(|((), used)| used);
+                    rows.for_each(|block| _ = kept.take(vec![block]));
                     next.blocks().keep_only(&kept.new);
+                    let _ = next.blocks().keep(&kept.new.split_off(parts_blocks), archive);
                     Kept { room_bytes: kept.room_bytes + eighth_bytes, ..kept }
                 }
             };
         next.blocks().keep(&std::mem::take(&mut kept.new), archive)?;
         recent.kept = Some(kept);
         Ok(())
+    }
+
+    fn choose_anew(&self, recent: &mut Recent, next: &Snapshot, room_bytes: u64) -> Result<Kept> {
+        let parts = self.recent_parts(recent, next)?;
+        let (mut kept, mut left_out) = self.choose(next, &parts, room_bytes)?;
+        if !left_out.is_empty() {
+            (kept, left_out) = self.choose(next, &self.by_worth(next, recent, &parts)?, room_bytes)?;
+            tracing::debug!(recent = parts.len(), left_out = left_out.len(), "the cache lacks room");
+        }
+        // They are forgotten until their next run.
+        left_out.iter().for_each(|part| _ = recent.parts.remove(part));
+        if left_out.len() > BATCH_PARTS && recent.parts.len() * FITTING_ONE_IN < parts.len() {
+            recent.give_up(next);
+        }
+        Ok(kept)
+    }
+
+    fn parts_max(&self) -> usize {
+        let parts = self.options.store.archive_disk_bytes / CACHE_BYTES_PER_PART;
+        parts.clamp(*PARTS_MAX.start(), *PARTS_MAX.end()) as usize
     }
 
     /// For each of some things, what `read` gives and the blocks that it uses.
@@ -176,9 +214,9 @@ impl Plant {
         // It still has what is about to be dropped.
         let (log, mut noted) = (self.store.snapshot(), Vec::new());
         let mut packs = log.packs_between(range.start.max(log.floor_position())..range.end).peekable();
-        while packs.peek().is_some() {
+        while !recent.is_crowded(next) && packs.peek().is_some() {
             let mut found = HashSet::<String>::default();
-            while let Some((_, bytes)) = packs.next_if(|_| found.len() < PARTS_MAX / 4).transpose()? {
+            while let Some((_, bytes)) = packs.next_if(|_| found.len() < self.parts_max() / 4).transpose()? {
                 Pack::parse(bytes, log.fleet())?
                     .skim(|_, part, _| found.extend((!found.contains(part)).then(|| part.to_owned())))?;
             }
@@ -187,6 +225,10 @@ impl Plant {
                 let Some(last) = next.lane(part, next.floor_position())?.pop() else { continue };
                 let is_new = recent.parts.insert(part.clone(), last.position).is_none();
                 noted.extend(is_new.then(|| (Reverse(last.position), part.clone())));
+            }
+            if recent.parts.len() > self.parts_max() {
+                recent.give_up(next);
+                noted.clear();
             }
         }
         noted.sort_unstable();
@@ -199,13 +241,14 @@ impl Plant {
         let stretches = self.store.closed().into_iter().map(|stretch| stretch.end);
         let newest = stretches.filter(|end| end.0 + SKIMMED_BYTES_MAX < next.position().0).max().unwrap_or_default();
         let from = if recent.logged_through == LogPosition(0) { newest } else { recent.logged_through };
+        recent.parts.retain(|_, last| *last >= floor);
         self.note_old_parts(recent, next, recent.archived_through..archived_end)?;
         self.note_old_parts(recent, next, from.max(archived_end)..next.position())?;
-        let parts = recent.parts.drain().filter(|(_, last)| *last >= floor);
-        let mut parts = Vec::from_iter(parts.map(|(part, last)| (Reverse(last), part)));
+        if recent.is_crowded(next) {
+            return Ok(Vec::new());
+        }
+        let mut parts = Vec::from_iter(recent.parts.iter().map(|(part, last)| (Reverse(*last), part.clone())));
         parts.sort_unstable();
-        parts.truncate(PARTS_MAX);
-        recent.parts = parts.iter().map(|(Reverse(last), part)| (part.clone(), *last)).collect();
         // The era need not have every pack between the floor and its own end, so the next rise searches those again.
         (recent.archived_through, recent.logged_through) = (floor, next.position());
         Ok(parts.into_iter().map(|(_, part)| part).collect())

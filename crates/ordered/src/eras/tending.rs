@@ -1,5 +1,6 @@
-//! The round that each plant with an archive makes: it looks at the places and at the latest era, and then may leap or drop.
+//! The round that each plant with an archive makes: it looks at the places and at the latest era, and then may leap or plan a drop.
 
+use super::dropping::{Grounds, PlannedDrop};
 use super::keys::KeyCheck;
 use super::merging::{first_lacked, first_with_lacked_photo};
 use super::places::Places;
@@ -10,7 +11,7 @@ use std::collections::BTreeSet;
 use twinlaw_archive::{Archive, Certificate, Depth, EraId, Manifest, Search};
 use twinlaw_history::Hash;
 use twinlaw_replica::Result;
-use twinlaw_store::{Comparison, LogPosition, Rise, Spool};
+use twinlaw_store::{Comparison, LogPosition, Spool};
 
 /// An era's signers publish it. Any other plant does once they have failed to for this many rounds.
 const UNPUBLISHED_ROUNDS_MAX: u32 = 5;
@@ -44,6 +45,16 @@ pub(crate) struct Errand {
     pub seeks_strays: bool,
     /// That search begins anew whenever this changes.
     pub search_number: u64,
+}
+
+/// How drops stand as a round begins.
+pub(crate) struct Dropping {
+    /// Nothing from here on is dropped.
+    pub unsettled: LogPosition,
+    /// A drop has made the keys and the cache ready for its floor, or is about to. The round leaves those alone, and does not leap.
+    pub is_under_way: bool,
+    /// Why the last drop failed.
+    pub problem: Option<String>,
 }
 
 /// What the last round found.
@@ -144,14 +155,13 @@ impl Tender {
         }
     }
 
-    /// Nothing from `unsettled` on is dropped.
     pub fn tend(
         &mut self,
         replica: &Plant,
         archive: &Archive,
         errand: &Errand,
-        unsettled: LogPosition,
-    ) -> Option<Rise> {
+        dropping: Dropping,
+    ) -> Option<PlannedDrop> {
         let was_to_leap = std::mem::take(&mut self.report.must_leap);
         (self.seed, self.report.is_filling, self.report.twin) = (self.seed.wrapping_add(1), false, None);
         replica.retire_lanes();
@@ -159,20 +169,25 @@ impl Tender {
             replica.survey_places(archive, &self.report.places, errand.search, self.seed, errand.is_founding);
         let merged = self.look_at_tips(replica, archive, errand);
         self.list_addresses(archive);
-        self.check_keys(replica, archive);
+        if !dropping.is_under_way {
+            self.check_keys(replica, archive);
+        }
         let outcome = self.note_put_back(replica).and_then(|()| self.measure(replica));
-        let outcome = outcome.and_then(|()| self.go_round(replica, archive, (errand, was_to_leap), unsettled));
-        let outcome = outcome.and_then(|rise| self.report.places.copies(archive, self.config.copies_min).map(|_| rise));
+        let outcome = outcome.and_then(|()| self.go_round(replica, archive, (errand, was_to_leap), &dropping));
+        let outcome = outcome.and_then(|plan| self.report.places.copies(archive, self.config.copies_min).map(|_| plan));
+        let failed_drop = dropping.problem.filter(|_| dropping.is_under_way || matches!(outcome, Ok(Some(_))));
+        let failure = outcome.as_ref().err().map(ToString::to_string).or(failed_drop);
         self.report.lost = errand
             .base
-            .filter(|base| outcome.is_err() && !self.report.is_filling && self.is_lost(replica, archive, *base));
+            .filter(|base| failure.is_some() && !self.report.is_filling && self.is_lost(replica, archive, *base));
         let usable = self.report.places.usable(archive);
         let is_back = |era: &EraId| usable.as_ref().is_ok_and(|archive| self.look_for_latest(archive, *era).is_ok());
         self.report.regained = errand.lost.iter().copied().filter(is_back).collect();
-        let failure = outcome.as_ref().err().or(merged.as_ref().err()).map(ToString::to_string);
+        let failure = failure.or(merged.err().map(|error| error.to_string()));
         self.report.problem =
             failure.into_iter().chain(self.report.unread.clone()).reduce(|a, b| format!("{a}. Also, {b}"));
-        if let (Ok(None), Ok(archive), true) = (&outcome, self.report.places.usable(archive), replica.is_ready()) {
+        let is_free = replica.is_ready() && !dropping.is_under_way;
+        if let (Ok(None), Ok(archive), true) = (&outcome, self.report.places.usable(archive), is_free) {
             // The next round tries again, and a rise fails for the same reason.
             let _ = replica.keep_recent(&archive, &replica.store().snapshot());
             replica.scrub(&archive, &mut self.scrubbed, self.seed);
@@ -305,10 +320,11 @@ impl Tender {
         replica: &Plant,
         all: &Archive,
         (errand, was_to_leap): (&Errand, bool),
-        unsettled: LogPosition,
-    ) -> Result<Option<Rise>> {
+        dropping: &Dropping,
+    ) -> Result<Option<PlannedDrop>> {
         let archive = &self.report.places.usable(all)?;
         if let Some((certificate, rule)) = errand.leap.as_ref().filter(|(it, _)| self.held != Some(it.era))
+            && !dropping.is_under_way
             && self.leap_if_due(replica, all, (certificate, *rule), was_to_leap)?
         {
             return Ok(None);
@@ -324,14 +340,14 @@ impl Tender {
         if errand.vouches && self.accepted != outline && places.accept(all, &attested).is_ok() {
             self.accepted = outline;
         }
-        let mut limit = covered.min(unsettled).min(replica.store().replayed_from());
+        let mut limit = covered.min(dropping.unsettled).min(replica.store().replayed_from());
         limit = limit.min(self.report.unchecked.unwrap_or(limit));
         // Another program may have taken some of the disk since the start.
         let config = match replica.store().disk_free_bytes().filter(|free| *free < self.report.kept_bytes) {
             Some(free_bytes) => self.config.within(free_bytes + replica.used_bytes()?),
             None => self.config,
         };
-        if self.report.kept_bytes < config.kept_bytes() || errand.unrivalled == 0 {
+        if self.report.kept_bytes < config.kept_bytes() || errand.unrivalled == 0 || dropping.is_under_way {
             return Ok(None);
         }
         if errand.unrivalled < attested.era() {
@@ -345,18 +361,8 @@ impl Tender {
         if !is_published {
             self.publish(all, certificate, &attested)?;
         }
-        let copies = &self.report.places.copies(all, self.config.copies_min)?;
-        let Some(rise) =
-            replica.plan_drop(copies, (&attested, errand.unrivalled), floor, limit, &mut self.report.twin)?
-        else {
-            return Ok(None);
-        };
-        // No key may pass for new in the moment after its order is dropped.
-        let risen = rise.applied_to(replica.store().snapshot());
-        let (_, era) = risen.floor().expect("it has risen");
-        let read = || risen.blocks().order_keys.read(archive, era, self.config.key_reach());
-        while twinlaw_archive::Error::unless_lost(read())? == Some(false) {}
-        Ok(self.report.places.still_keep(all, &attested)?.then_some(rise))
+        let grounds = Grounds { all: all.clone(), places: self.report.places.clone(), attested, config: self.config };
+        replica.plan_drop(grounds, errand.unrivalled, floor, limit, &mut self.report.twin)
     }
 
     /// True if the plant is to start again. If it `was_to_leap` a round ago, it has read its eras back then.

@@ -61,6 +61,8 @@ pub struct Options {
     pub catalogue_ahead: bool,
     /// The room that a plant keeps on its disk for holds.
     pub hold_reserve_bytes: u64,
+    /// The most that a plant with an archive keeps besides, for its drops.
+    pub drop_reserve_bytes_max: u64,
     pub store: twinlaw_store::Options,
     /// Where a plant finds what is below its floor.
     pub archive: Option<twinlaw_archive::Archive>,
@@ -82,6 +84,7 @@ impl Options {
             shift_bytes: 256 << 20,
             catalogue_ahead: true,
             hold_reserve_bytes: 4 << 20,
+            drop_reserve_bytes_max: u64::MAX,
             store,
             archive: None,
         }
@@ -216,12 +219,16 @@ impl Replica {
     }
 
     pub fn bytes_of_files(&self, prefixes: &[&str]) -> Result<u64> {
+        self.bytes_of_files_if(|name| prefixes.iter().any(|prefix| name.starts_with(prefix)))
+    }
+
+    pub fn bytes_of_files_if(&self, is_counted: impl Fn(&str) -> bool) -> Result<u64> {
         let mut names = match self.disk.list() {
             // The status of a node whose folder has gone must still show that, and what is unsent.
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
             names => names.map_err(twinlaw_store::Error::from)?,
         };
-        names.retain(|name| prefixes.iter().any(|prefix| name.starts_with(prefix)));
+        names.retain(|name| is_counted(name));
         // A file may have been removed since it was listed.
         Ok(names.iter().filter_map(|name| self.disk.open(name).and_then(|file| file.size_bytes()).ok()).sum())
     }

@@ -53,7 +53,8 @@ impl HoldReserve {
             let room_bytes = disk.free_bytes().map_or(u64::MAX, |free| free.saturating_add(disk.reserved_bytes()));
             let share = |log_bytes| room_bytes.saturating_add(log_bytes) / RESERVE_FRACTION;
             let hold_max = options.hold_reserve_bytes;
-            let drop_max = options.archive.as_ref().map_or(0, |_| DROP_FACTOR * hold_max);
+            let drop_max =
+                options.archive.as_ref().map_or(0, |_| DROP_FACTOR * hold_max).min(options.drop_reserve_bytes_max);
             let drop_bytes = drop_max.min(share(held.position().0 - held.floor_position().0) / 2);
             // A disk that another program has filled looks small, so what is kept already stays.
             let hold_bytes = hold_max.min(share(held.log_bytes()).max(earlier_bytes.saturating_sub(drop_bytes)));

@@ -6,7 +6,7 @@ use serde::Serialize;
 use std::collections::BTreeSet;
 use twinlaw_exchange::{self as exchange, Class};
 use twinlaw_history::{FleetId, Hash, Role, Tip, WriterId};
-use twinlaw_ordered::PlantCore;
+use twinlaw_ordered::{Plant, PlantCore};
 use twinlaw_replica::replica::describe_loss;
 use twinlaw_replica::replica::room::days_left;
 use twinlaw_store::{Loss, Snapshot};
@@ -160,6 +160,10 @@ impl Core {
             if let Some(budget) = &mut status.budget {
                 budget.used_bytes = replica.used_bytes()?;
                 budget.over.take_if(|_| budget.used_bytes <= budget.budget_bytes);
+            }
+            // A round of the archive may take long, and its figure is from its start.
+            if let Some((archive, plant)) = status.archive.as_mut().zip(Plant::of(replica)) {
+                archive.store_bytes = plant.kept_bytes()?;
             }
             status.disk_free_bytes = replica.store().disk_free_bytes();
             status.disk_days_left =

@@ -103,6 +103,9 @@ impl Run {
             }
             tracing::info!("{plant} has the places {places:?}, and {archiving:?}");
             self.world.give_archive(plant, &places, archiving);
+            // No copy is lost while a plant counts on another's word of it, so a long time would leave little room for those faults.
+            let tuning = &mut self.world.config(plant).tuning;
+            tuning.read_back_ms = if count == 3 || usual.shape == TINY { 0 } else { tuning.read_back_ms.min(2_000) };
             let store = &mut self.world.options(plant).store;
             store.archive_cache_bytes = among(rng, &[0, 20_000, store.archive_cache_bytes]);
             store.name_cache_bytes = among(rng, &[0, store.name_cache_bytes]);

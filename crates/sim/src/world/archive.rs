@@ -36,6 +36,8 @@ pub(super) struct Mounts {
 pub struct Reads {
     /// The bytes of ranges that it has asked for.
     pub asked_bytes: AtomicU64,
+    /// The bytes of whole objects that it has been given.
+    pub whole_bytes: AtomicU64,
     /// A simulated read is over at once, so only a test adds to this, to stand for a slow link.
     pub arrived_bytes: AtomicU64,
 }
@@ -88,7 +90,7 @@ impl Mount {
 
 impl Place for Mount {
     fn get(&self, name: &str) -> io::Result<Bytes> {
-        self.reach()?.get(name)
+        self.reach()?.get(name).inspect(|bytes| _ = self.reads.whole_bytes.fetch_add(bytes.len() as u64, Relaxed))
     }
 
     fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {

@@ -220,7 +220,8 @@ impl World {
 
     /// Whether a plant may be between its last look at the archive and a drop.
     pub(crate) fn may_be_dropping(&self, plant: NodeId) -> bool {
-        self.is_running(plant) && (!self.has_no_jobs(plant) || self.is_paused(plant))
+        self.is_running(plant)
+            && (!self.has_no_jobs(plant) || self.is_paused(plant) || self.core(plant).as_plant().counts_on_copies())
     }
 
     pub(crate) fn core(&self, node: NodeId) -> &Core {

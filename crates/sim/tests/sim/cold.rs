@@ -729,3 +729,84 @@ fn a_survey_that_waits_long_for_the_archive_fetches_no_block_that_it_had_at_hand
     assert!(quick_bytes > 0);
     assert_eq!(asked_bytes(35_000), quick_bytes);
 }
+
+#[test]
+fn a_shift_on_old_parts_needs_no_archive_and_no_page_at_any_plant() {
+    let mut aged = Aged::new(256 << 10);
+    aged.restart();
+    aged.set_archive_dead(true);
+    let (Aged { world, plants, tablet, .. }, mut file) = (&mut aged, Vec::new());
+    world.record(*tablet, &(count("old") + &count("other"))).unwrap();
+    twinlaw_runtime::write_suffix(world.replica(*tablet), &Contents::Everything, &mut file).unwrap();
+    let before = world.replica(plants[0]).entries();
+    assert_eq!(world.import(plants[0], &file).unwrap().entries, 2);
+    assert!(world.run_until(400, |world| plants.iter().all(|plant| world.replica(*plant).entries() == before + 2)));
+    aged.set_archive_dead(false);
+    aged.assert_all_read("other", "/counters/cycles", "1");
+}
+
+#[test]
+fn plants_that_drop_the_same_eras_read_each_back_once() {
+    let [alone, shared] = [0, 300_000].map(|read_back_ms| {
+        let mut aged = Aged::new(0);
+        aged.plants.iter().for_each(|plant| aged.world.config(*plant).tuning.read_back_ms = read_back_ms);
+        aged.restart();
+        let bytes = |aged: &Aged| {
+            let read = aged.plants.iter().map(|plant| aged.world.archive_reads(*plant).whole_bytes.load(Relaxed));
+            let kept = aged.world.places().iter().flat_map(|place| place.objects()).map(|(_, it)| it.len() as u64);
+            [read.sum::<u64>(), kept.sum()]
+        };
+        let before = bytes(&aged);
+        (0..2).for_each(|_| aged.age());
+        let after = bytes(&aged);
+        (after[0] - before[0]) as f64 / (after[1] - before[1]) as f64
+    });
+    assert!((1.5..2.5).contains(&(alone - shared)), "each byte was read {alone} times, and then {shared} times");
+}
+
+#[test]
+fn a_plant_that_takes_anothers_word_for_an_era_still_finds_a_missing_copy() {
+    let mut aged = Aged::new(0);
+    let (late, floor_era) =
+        (aged.plants[2], |world: &mut World, plant| world.status(plant).unwrap().archive.unwrap().floor_era);
+    aged.world.config(late).archiving.budget_bytes += 256 << 10;
+    aged.restart();
+    aged.age();
+    let [passed, read] = [late, aged.plants[0]].map(|plant| floor_era(&mut aged.world, plant));
+    assert!(passed < read);
+    let archive = twinlaw_archive::Archive::new(vec![aged.world.places()[0].clone()]);
+    let floor = aged.world.replica(aged.plants[0]).store().snapshot().floor().unwrap().1.clone();
+    let lost = Vec::from_iter(floor.objects().map(|(object, _)| format!("objects/{object:.2}/{object}")));
+    assert_eq!(archive.faults(&floor).count(), 0);
+    aged.world.places()[0].edit(|all| all.retain(|name, _| !lost.contains(name)));
+    aged.age();
+    assert_eq!(archive.faults(&floor).count(), 0);
+}
+
+#[test]
+fn the_status_gives_the_stores_present_size_while_an_archive_hangs() {
+    let mut aged = Aged::new(0);
+    let (plant, mut rng) = (aged.plants[0], fastrand::Rng::with_seed(1));
+    aged.world.hang_place(0, true);
+    aged.world.run_for(2_500);
+    let store_bytes = |world: &mut World| world.status(plant).unwrap().archive.unwrap().store_bytes;
+    let before_bytes = store_bytes(&mut aged.world);
+    for key in (0..80).map(|number| format!("long-{number}")) {
+        let text = String::from_iter(std::iter::repeat_with(|| rng.alphanumeric()).take(3_000));
+        drop(aged.world.begin_order(plant, &order(&key, "hold", &key).replace("check", &text)));
+    }
+    aged.world.run_for(1_000);
+    assert!(store_bytes(&mut aged.world) > before_bytes + 50_000);
+}
+
+#[test]
+fn the_reserve_of_a_plant_with_the_least_budget_takes_under_a_sixth_of_it() {
+    let (mut world, budget_bytes) = (World::new(1), 32 << 20);
+    let plant = world.add_sites(&[(Site(0), 1)])[0];
+    world.give_archive(plant, &[0, 1], Archiving { budget_bytes, ..Archiving::default() });
+    world.options(plant).hold_reserve_bytes = 4 << 20;
+    world.restart(plant);
+    world.run_until_quiet();
+    world.order(plant, &order("first", "revise", "new")).unwrap();
+    assert!((5 << 20..budget_bytes / 6).contains(&world.disk(plant).reserved_bytes()));
+}

@@ -108,15 +108,29 @@ impl Survey {
         Ok(true)
     }
 
-    /// A run that builds on the archive's highest heads, or on the log above them, needs no page of the book.
+    /// Nearly every run is settled by the ends on this plant's own disk. Of the others, one that builds on the archive's highest
+    /// heads, or on the log above them, needs no page of the book.
     fn look_below_floor(&mut self, held: &Snapshot, facts: &Facts, wanted: &[bool], lane: Range<usize>) -> Result<()> {
         let runs = facts.runs[lane.clone()].iter().filter(|run| wanted[run.pack()]);
         let Some(part) = runs.clone().next().map(|run| facts.part(run)) else { return Ok(()) };
-        let Some(heads) = held.old_heads(part)? else { return Ok(()) };
+        if let Ok(false) = held.may_be_old(part) {
+            return Ok(());
+        }
         let slots = runs.clone().flat_map(|run| run.parents.start as usize..run.parents.end as usize);
-        let slots = Vec::from_iter(slots.filter(|slot| !self.parent_held[*slot]));
+        let mut slots = Vec::from_iter(slots.filter(|slot| !self.parent_held[*slot]));
+        let heights = slots.iter().map(|slot| facts.parents[*slot].height.0);
+        let lowest = heights.chain(runs.clone().map(|run| run.row.first_height())).min().expect("the lane has a run");
+        let dropped = held.dropped_ends(facts.runs[lane.start].row.key(), lowest);
+        slots.retain(|slot| dropped.has_end(facts.parents[*slot]).map(|it| self.parent_held[*slot] = it).is_none());
+        let classes =
+            runs.map(|run| class(&run.row)).filter(|(height, print)| !dropped.rules_out_twin(*height, *print));
+        let mut classes = BTreeSet::from_iter(classes);
+        if slots.is_empty() && classes.is_empty() {
+            return Ok(());
+        }
+        let Some(heads) = held.old_heads(part)? else { return Ok(()) };
         let ends = held.old_ends(part, &heads, slots.iter().map(|slot| facts.parents[*slot]));
-        let classes = BTreeSet::from_iter(runs.map(|run| class(&run.row)).filter(|it| it.0 <= heads.top().0));
+        classes.retain(|(height, _)| *height <= heads.top().0);
         let twins = held.visit_old_at(part, classes.iter().map(|(height, _)| Height(*height)), |old| {
             let place = place_of(old);
             let row = Row::new(0, place.last_height.0, 0, 0, place.entries as u16, facts.keys.print_of(&old.run));
@@ -276,8 +290,15 @@ impl Citations {
             let lacking = basis.positions().iter().filter(|entry| !self.has_entry(part, entry));
             lacking.for_each(|entry| lanes.entry(part).or_default().push(*entry));
         }
-        gather(lanes.into_iter().map(|(part, sought)| -> Result<()> {
-            let Some(heads) = held.old_heads(part)? else { return Ok(()) };
+        gather(lanes.into_iter().map(|(part, mut sought)| -> Result<()> {
+            let dropped = held.dropped_ends_of(part, sought.iter().map(|entry| entry.height.0).min().unwrap_or(0));
+            sought.retain(|entry| {
+                let is_end = dropped.has_end(*entry);
+                self.held.extend((is_end == Some(true)).then_some(self.entry(part, entry)));
+                is_end.is_none()
+            });
+            let heads = if sought.is_empty() { None } else { held.old_heads(part)? };
+            let Some(heads) = heads else { return Ok(()) };
             for end in held.old_ends(part, &heads, sought.into_iter())? {
                 self.held.push(self.entry(part, &end));
             }

@@ -11,6 +11,7 @@
 //! | `overrun` | a floor that an earlier release raised past a lost file |
 //! | `reading` | look-ups below it |
 //! | `touch` | finding out what is cold, ahead of work that needs it |
+//! | `ends` | what admission needs of the dropped runs, on this plant's own disk |
 //! | `stash` | the cache on disk of what has been fetched |
 //! | `amendment` | what lets a start index the log with no archive |
 //! | `begin` | beginning from an era, with nothing else |
@@ -22,6 +23,7 @@
 mod amendment;
 mod begin;
 mod compare;
+mod ends;
 mod era;
 mod groups;
 mod leap;
@@ -49,7 +51,7 @@ use crate::log::{End, Log};
 use crate::state::State;
 use crate::{Disk, Error, LogPosition, Result, Snapshot, Store, read_file, replace_file};
 use bytes::Bytes;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use twinlaw_archive::{Archive, Blocks, Chain, Cold, Eras, Manifest as EraManifest, Pins, Standing};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Domain, Hash, WriterId, cbor_struct};
@@ -78,6 +80,7 @@ pub(crate) struct Floor {
     end: End,
     eras: Eras,
     footing: Footing,
+    ends: OnceLock<ends::Ends>,
 }
 
 fn file_name(id: Hash) -> String {
@@ -143,7 +146,8 @@ impl Floor {
         let (mut r, unknown) = (twinlaw_history::cbor::Reader::new(&bytes), |_| Error::Format(file_name(id)));
         let manifest = EraManifest::parse(Bytes::decode(&mut r).map_err(unknown)?)?;
         let footing = Footing::from_cbor(r.rest()).map_err(unknown)?;
-        Ok(Some(Arc::new(Floor { end: log.floor(), eras: Eras::new(manifest, blocks.clone()), footing })))
+        let eras = Eras::new(manifest, blocks.clone());
+        Ok(Some(Arc::new(Floor { end: log.floor(), eras, footing, ends: OnceLock::new() })))
     }
 
     /// Removes the files of floors other than the log's, and gives that one its spare.

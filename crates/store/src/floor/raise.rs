@@ -2,15 +2,18 @@
 
 use super::compare::Unsealed;
 use super::{Floor, Footing};
+use crate::index::{Keys, Row};
 use crate::log::End;
 use crate::{Error, LogPosition, Result, Snapshot, Store};
-use bytes::Bytes;
-use foldhash::quality::FixedState;
 use std::collections::BTreeSet;
-use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use twinlaw_archive::{Branch, Chain, Manifest as EraManifest, Standing, gather};
-use twinlaw_history::{Header, Pack, PackHead, Refusal, SealNumber, WriterId};
+use twinlaw_history::{PackHead, Refusal, SealNumber, WriterId};
+
+/// The ends of dropped runs may take this share of [`Options::archive_disk_bytes`](crate::Options::archive_disk_bytes), on top of it.
+const ENDS_SHARE: u64 = 4;
+/// Far more than one drop's ends take.
+const ENDS_FREE_BYTES: u64 = 64 << 20;
 
 fn refused<T>(why: String) -> Result<T> {
     Err(Error::Floor(why))
@@ -60,7 +63,7 @@ impl Snapshot {
             base.chains.extend((!before.branches.is_empty()).then_some((*writer, before)));
         }
         let eras = self.eras(manifest);
-        let floor = Floor { end, eras, footing: Footing { base, settled_at: u64::MAX, homes } };
+        let floor = Floor { end, eras, footing: Footing { base, settled_at: u64::MAX, homes }, ends: OnceLock::new() };
         for (writer, dropped) in &floor.footing.base.chains {
             for (index, Branch { tip, .. }) in dropped.branches.iter().enumerate() {
                 if self.archived_branch(&floor, *writer, index, tip.number).is_none() {
@@ -85,38 +88,37 @@ impl Snapshot {
         gather(checks).map(drop)
     }
 
-    /// Calls `visit` with a hash of each run's writer and header. Runs can share entries only if those are the same.
-    fn skim_headers(&self, pack: Bytes, mut visit: impl FnMut(u64)) -> Result<()> {
-        Ok(Pack::parse(pack, self.fleet())?.skim_with_headers(|writer, Header { part, nonce, parents, .. }, _| {
-            visit(FixedState::with_seed(self.keys().salt).hash_one((writer, part, nonce, parents.positions())));
-        })?)
-    }
-
-    /// A dropped run may build on an entry that two packs have. If the archive's first copy stayed in the log, the lane
-    /// would have that run before both. Such a floor must wait until it can take the two together.
-    fn require_twins_in_order(&self, floor: &Floor) -> Result<()> {
-        let mut staying = Vec::new();
+    /// The packs above the floor that its era has too.
+    fn overlap(&self, floor: &Floor) -> Result<BTreeSet<LogPosition>> {
+        let mut staying = BTreeSet::new();
         for (writer, archived) in &floor.eras.manifest().standing().chains {
             for (index, branch) in self.chain(*writer).into_iter().flat_map(|chain| chain.branches.iter().enumerate()) {
                 let dropped = floor.dropped(*writer).and_then(|chain| chain.branches.get(index));
                 let first = dropped.map_or(branch.first.0, |dropped| dropped.tip.number.0 + 1);
                 let numbers = first..=branch.tip.number.0.min(archived.tips().last().map_or(0, |tip| tip.number.0));
-                for number in
-                    numbers.take_while(|it| self.archived_branch(floor, *writer, index, SealNumber(*it)).is_some())
-                {
-                    let position = self.branch_positions(*writer, index, number, number)?[0];
-                    self.skim_headers(self.pack_at(position)?, |header| staying.push((header, position)))?;
+                let is_archived = |it: &u64| self.archived_branch(floor, *writer, index, SealNumber(*it)).is_some();
+                if let Some(last) = numbers.take_while(is_archived).last() {
+                    staying.extend(self.branch_positions(*writer, index, first, last)?);
                 }
             }
         }
-        staying.sort_unstable();
+        Ok(staying)
+    }
+
+    /// A dropped run may build on an entry that two packs have. If the archive's first copy stayed in the log, the lane
+    /// would have that run before both. Such a floor must wait until it can take the two together.
+    fn require_twins_in_order(&self, floor: &Floor, going: &[Row]) -> Result<()> {
+        let overlap = self.overlap(floor)?;
+        let Some(last) = overlap.last() else { return Ok(()) };
+        // Runs can share entries only if these are the same.
+        let class = |row: &Row| (row.key(), row.first_height(), Keys::header_print(row.print()));
+        let mut staying = self.run_rows(floor.position()..LogPosition(last.0 + 1))?;
+        staying.retain(|row| overlap.contains(&row.position()));
+        staying.sort_by_key(class);
         let mut pairs = BTreeSet::new();
-        for pack in self.packs_between(self.floor_position()..floor.position()).take_while(|_| !staying.is_empty()) {
-            let (position, bytes) = pack?;
-            self.skim_headers(bytes, |header| {
-                let twins = staying[staying.partition_point(|it| it.0 < header)..].iter();
-                pairs.extend(twins.take_while(|it| it.0 == header).map(|(_, twin)| (position, *twin)));
-            })?;
+        for row in going {
+            let twins = staying[staying.partition_point(|it| class(it) < class(row))..].iter();
+            pairs.extend(twins.take_while(|it| class(it) == class(row)).map(|twin| (row.position(), twin.position())));
         }
         let in_archive = |position| -> Result<_> {
             let seal = self.seal_at(position)?.expect("a run is in a sealed pack");
@@ -134,6 +136,8 @@ impl Snapshot {
 pub struct Rise {
     from: Option<Arc<Floor>>,
     to: Floor,
+    /// The index's rows for the runs that go.
+    going: Vec<Row>,
 }
 
 impl Rise {
@@ -175,18 +179,39 @@ impl Store {
         }
         let floor = held.floor_at(end, manifest)?;
         held.require_unsealed_in(&floor)?;
-        held.require_twins_in_order(&floor)?;
-        Ok(Some(Rise { from: held.floor.clone(), to: floor }))
+        let going = held.run_rows(held.floor_position()..position)?;
+        held.require_twins_in_order(&floor, &going)?;
+        Ok(Some(Rise { from: held.floor.clone(), to: floor, going }))
+    }
+
+    /// Saves the [ends](super::ends) of the runs that would go, which [`Store::rise`] otherwise does itself. It is never cold.
+    pub fn save_ends(&self, rise: &Rise) {
+        let mut held = self.snapshot();
+        held.floor = rise.from.clone();
+        let room_bytes = self.options().archive_disk_bytes / ENDS_SHARE;
+        // History needs a disk's last room more than a cache does.
+        let has_room =
+            room_bytes > 0 && self.disk_free_bytes().is_none_or(|free| free > room_bytes.min(ENDS_FREE_BYTES));
+        rise.to.ends.get_or_init(|| {
+            let saved = has_room.then(|| held.ends_after_drop(&rise.to, &rise.going, room_bytes)).transpose();
+            saved
+                .inspect_err(|error| tracing::debug!(%error, "the ends of dropped runs are not saved"))
+                .ok()
+                .flatten()
+                .unwrap_or_default()
+        });
     }
 
     /// The rest of [`Store::raise_floor`], which is never cold. It is false too if the floor has moved since the plan.
-    pub fn rise(&self, Rise { from, to: mut floor }: Rise) -> Result<bool> {
+    pub fn rise(&self, rise: Rise) -> Result<bool> {
         let _one_at_a_time = self.raising.lock();
-        let (held, position, manifest) = (self.snapshot(), floor.position(), &floor.eras.manifest().clone());
+        let (held, position, manifest) = (self.snapshot(), rise.to.position(), &rise.to.eras.manifest().clone());
         let log = &*held.shared.packs.log;
-        if held.floor.as_ref().map(Arc::as_ptr) != from.as_ref().map(Arc::as_ptr) {
+        if held.floor.as_ref().map(Arc::as_ptr) != rise.from.as_ref().map(Arc::as_ptr) {
             return Ok(false);
         }
+        self.save_ends(&rise);
+        let mut floor = rise.to;
         // Admissions go by the new floor from the amendment on. A start can do with either until the log has been dropped.
         let mut writer = self.writer();
         writer.amend()?;
@@ -203,6 +228,9 @@ impl Store {
         held.state_mut().index.floor = position.0;
         self.publish(held);
         drop(locks);
-        Floor::tidy_files(log).map(|()| true)
+        Floor::tidy_files(log)?;
+        let ends = self.snapshot().ends_below(&floor).clone();
+        log.disk.list()?.iter().filter(|name| ends.is_litter(name)).try_for_each(|name| log.disk.remove(name))?;
+        Ok(true)
     }
 }

@@ -182,8 +182,13 @@ impl Snapshot {
     pub(crate) fn eras_of_order<'a>(&self, key: KeyId, parts: impl Iterator<Item = &'a str>) -> Result<BTreeSet<u32>> {
         let mut eras = BTreeSet::new();
         let mut note = |old: &BookRun| eras.extend((old.run.summary().key == Some(key)).then_some(old.at.pack.era));
-        if self.below().is_some() {
-            gather(parts.map(|part| self.visit_old_lane(part, &mut note)))?;
+        if let Some(floor) = self.below() {
+            // A new key is ruled out for the latest eras, and most lanes are in no others.
+            let last = self.shared.blocks.order_keys.last_era_that_may_have(key, floor.eras.manifest().era());
+            gather(parts.map(|part| match floor.eras.may_have_by(part, last)? {
+                true => self.visit_old_lane(part, &mut note),
+                false => Ok(()),
+            }))?;
         }
         Ok(eras)
     }
@@ -262,6 +267,10 @@ impl Snapshot {
     /// Visits a lane's dropped runs in order, as far as they have an entry at one of these heights.
     fn visit_old(&self, part: &str, heights: RangeInclusive<Height>, mut visit: impl FnMut(&BookRun)) -> Result<()> {
         let Some(floor) = self.below() else { return Ok(()) };
+        let (lowest, highest) = (heights.start().0, heights.end().0);
+        if lowest > 0 && self.dropped_ends_of(part, lowest).rules_out(lowest, highest) {
+            return Ok(());
+        }
         for old in floor.eras.lane(part, heights.clone())?.runs() {
             let is_sought = old.run.first_height() <= *heights.end() && old.run.last().height >= *heights.start();
             if is_sought && self.is_dropped(old.holders_number(), || old.holder().1)? {

@@ -51,8 +51,14 @@ impl Snapshot {
 
     /// Cold until a run that builds on `basis`, or names it, can be admitted.
     pub fn touch_basis(&self, part: &str, basis: &Basis) -> Result<()> {
-        let Some(heads) = self.old_heads(part)? else { return Ok(()) };
         let first = Height(basis.positions().last().map_or(0, |top| top.height.0) + 1);
+        // Otherwise this plant is to have the blocks that another may ask it for.
+        if self.dropped_ends_of(part, first.0).rules_out(first.0, first.0)
+            && self.unlogged(part, basis.positions())?.is_empty()
+        {
+            return Ok(());
+        }
+        let Some(heads) = self.old_heads(part)? else { return Ok(()) };
         let twins = self.visit_old_at(part, (first <= heads.top()).then_some(first).into_iter(), |_| {});
         let doubtful = basis.positions().iter().filter(|it| it.height <= heads.top() && !heads.ends().contains(it));
         let parents = self.old_ends(part, &heads, self.unlogged(part, doubtful)?.into_iter()).map(drop);
@@ -96,6 +102,16 @@ impl Snapshot {
         let declared =
             forked.flat_map(|it| self.declarations(it).map(move |(tip, _)| self.branch_of(it, tip).map(drop)));
         gather(declared.chain(adopted).chain([self.touch_names()])).map(drop)
+    }
+
+    /// Cold until a run that builds on these lanes' heads can be admitted.
+    pub fn touch_heads(&self, parts: &[String]) -> Result<()> {
+        gather(parts.iter().map(|part| self.old_heads(part))).map(drop)
+    }
+
+    /// As [`Eras::list_lane_rows`](twinlaw_archive::Eras::list_lane_rows).
+    pub fn list_old_lane_rows(&self, room_bytes: u64) -> Result<()> {
+        self.below().map_or(Ok(()), |floor| Ok(floor.eras.list_lane_rows(room_bytes)?))
     }
 
     /// Cold until admission can tell whether the archive has any plan.

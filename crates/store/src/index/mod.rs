@@ -88,7 +88,7 @@ impl<'a> Bucket<'a> {
 }
 
 /// Keys are uniform, so equal slices of their range hold about equal numbers of them.
-fn bucket_of(key: u64, buckets: usize) -> usize {
+pub fn bucket_of(key: u64, buckets: usize) -> usize {
     (((key >> 32) * buckets as u64) >> 32) as usize
 }
 
@@ -173,6 +173,23 @@ impl Index {
         for rows in layers.iter().filter_map(|layer| layer.bucket(key)) {
             Bucket { key, rows, source: None }.rows(numbers.clone())?.iter().for_each(|row| keep(*row));
         }
+        Ok(found)
+    }
+
+    /// The rows of all runs in a range of the log, sorted. It reads each layer that reaches into the range.
+    pub fn runs_between(&self, range: Range<LogPosition>) -> Result<Vec<Row>> {
+        let (mut found, mut start) = (Vec::new(), 0);
+        let mut reaches = |end: u64| std::mem::replace(&mut start, end) < range.end.0 && range.start.0 < end;
+        // Of the rows that are not packed, only a run's has a count.
+        let is_wanted = |row: &&Row| range.contains(&row.position()) && row.count() > 0 && !Keys::is_packed(row.key());
+        for segment in self.segments.iter().filter(|segment| reaches(segment.info.end)) {
+            segment.check_rows(0..segment.unchecked_rows().len())?;
+            found.extend(segment.unchecked_rows().iter().filter(is_wanted));
+        }
+        // Two layers in memory may have the same end.
+        let layers = self.memory.iter().filter(|_| start < range.end.0);
+        found.extend(layers.flat_map(|layer| &layer.rows).filter(is_wanted));
+        found.sort();
         Ok(found)
     }
 

@@ -237,6 +237,11 @@ impl Snapshot {
         self.watch(self.state.index.probe(keys, visit))
     }
 
+    /// The rows of all runs in a range of the log, sorted.
+    pub(crate) fn run_rows(&self, range: std::ops::Range<LogPosition>) -> Result<Vec<Row>> {
+        self.watch(self.state.index.runs_between(range))
+    }
+
     /// 0 if there is no floor.
     pub fn floor_position(&self) -> LogPosition {
         self.floor.as_ref().map(|floor| floor.position()).or(self.succeeded_at()).unwrap_or_default()

@@ -6,6 +6,7 @@
 //! | `rule` | whose word is enough |
 //! | `turns` | which era is attested, and who makes the next |
 //! | `load` | how busy this plant is |
+//! | `drops` | the steps of a drop, and who reads an era back |
 //! | `leaps` | whose turn it is to leap |
 //! | `merges` | when this plant reads history from the archive that no plant will bring |
 //! | `start` | what a start waits for |
@@ -15,6 +16,7 @@
 //! | `status` | what an operator is shown |
 //! | this one | gathers the facts for those, and runs the jobs |
 
+mod drops;
 mod hearsay;
 mod leaps;
 mod load;
@@ -31,7 +33,7 @@ pub(super) use hearsay::Hearsay;
 pub use status::ArchiveStatus;
 
 use super::PlantCore;
-use crate::eras::{Attested, DOUBT_NOTE, Errand, LeapRule, Report, Searched, Tender, Writing};
+use crate::eras::{Attested, DOUBT_NOTE, Dropping, Errand, LeapRule, PlannedDrop, Report, Searched, Tender, Writing};
 use crate::{Archiving, Plant};
 use rule::Fleet;
 use std::sync::Arc;
@@ -41,7 +43,7 @@ use twinlaw_archive::{Archive, Attestation, Certificate, EraId, Search};
 use twinlaw_exchange::{Class, PlantStart};
 use twinlaw_history::cbor::Codec;
 use twinlaw_replica::Result;
-use twinlaw_store::{LogPosition, Rise};
+use twinlaw_store::LogPosition;
 use words::Word;
 
 /// A starting plant fetches up to this many of the largest eras from its peers, which takes seconds.
@@ -60,6 +62,7 @@ impl Drop for Leash {
 pub(super) struct Eras {
     archive: Archive,
     turns: Turns,
+    drops: drops::Drops,
     leaps: leaps::Leaps,
     load: load::Load,
     merges: merges::Merges,
@@ -104,6 +107,7 @@ impl Eras {
         let eras = Box::new(Eras {
             archive,
             turns: Turns::default(),
+            drops: Default::default(),
             leaps: Default::default(),
             load: Default::default(),
             merges: Default::default(),
@@ -267,6 +271,7 @@ impl PlantCore {
             )
         });
         task.zip(places).into_iter().for_each(|(task, places)| self.make_era(&mut eras, task, &places));
+        self.advance_drop(&mut eras);
         self.tend_archive(&mut eras, errand);
         self.eras = Some(eras);
         self.note_doubt();
@@ -416,12 +421,15 @@ impl PlantCore {
         let is_same =
             |(last, at, _): &(Errand, u64, u64)| *last == errand && end.0 < at + self.config.archiving.era_bytes();
         let is_due = now_ms >= eras.round_due_ms || !eras.round.as_ref().is_some_and(is_same);
-        let Some(mut tender) = eras.tender.take_if(|_| is_due && !self.replica.store().is_to_leap()) else { return };
+        let is_free = !eras.drops.is_rising() && !self.replica.store().is_to_leap();
+        let Some(mut tender) = eras.tender.take_if(|_| is_due && is_free) else { return };
         eras.round = Some((errand.clone(), end.0, now_ms));
         let unsettled = self.exchange.unsettled().iter().map(|range| range.start).fold(end, Ord::min);
         let archive = eras.archive.until(eras.leash.0.clone());
-        let tend = move |replica: &Plant| (tender.tend(replica, &archive, &errand, unsettled), tender);
-        self.job(self.class_for(eras), tend, |core, (rise, tender)| core.on_tended(tender, rise));
+        let dropping =
+            Dropping { unsettled, is_under_way: eras.drops.is_under_way(), problem: eras.drops.problem.clone() };
+        let tend = move |replica: &Plant| (tender.tend(replica, &archive, &errand, dropping), tender);
+        self.job(self.class_for(eras), tend, |core, (planned, tender)| core.on_tended(tender, planned));
     }
 
     /// None while the log's stretch with this position is open.
@@ -429,7 +437,7 @@ impl PlantCore {
         self.replica.store().closed().into_iter().map(|stretch| stretch.end).find(|end| position < *end)
     }
 
-    fn on_tended(&mut self, mut tender: Tender, rise: Option<Rise>) {
+    fn on_tended(&mut self, tender: Tender, planned: Option<PlannedDrop>) {
         // At a quiet plant, nothing else would free that stretch. If this fails, the next round tries again.
         if tender
             .report
@@ -438,19 +446,11 @@ impl PlantCore {
         {
             self.job(Class::Commit, |replica| drop(replica.store().close_for_floor()), |_, ()| {});
         }
-        let Some(rise) = rise else { return self.end_round(tender, false) };
-        // It takes the commit lock, so it must not wait for the processor.
-        self.job(
-            Class::Commit,
-            |replica| replica.rise(rise),
-            |core, risen| {
-                tender.report.problem = risen.as_ref().err().map(ToString::to_string);
-                core.end_round(tender, matches!(risen, Ok(true)));
-            },
-        );
+        planned.into_iter().for_each(|planned| self.stirred_eras().drops.begin(planned));
+        self.end_round(tender);
     }
 
-    fn end_round(&mut self, mut tender: Tender, has_risen: bool) {
+    fn end_round(&mut self, mut tender: Tender) {
         let (now_ms, tuning, is_ready) = (self.now.steady_ms, self.config.tuning, self.replica.is_ready());
         let (eras, report, to_merge) = (self.stirred_eras(), tender.report.clone(), tender.to_merge.take());
         let (errand, _, began_ms) = eras.round.as_ref().expect("a round has begun");
@@ -469,7 +469,8 @@ impl PlantCore {
         }
         let rest_ms = if is_ready || report.lacked.is_empty() { tuning.era_retry_ms } else { tuning.era_look_ms };
         let rest_ms = if report.problem.is_some() { tuning.era_retry_ms } else { rest_ms };
-        let has_more = has_risen || report.is_filling || report.unchecked.is_some() || *began_ms < eras.begun_census_ms;
+        let has_keys_to_check = report.unchecked.is_some() && !eras.drops.is_under_way();
+        let has_more = report.is_filling || has_keys_to_check || *began_ms < eras.begun_census_ms;
         let has_more = has_more || (errand.seeks_strays && report.searched == Searched::Partly(None));
         eras.round_due_ms = now_ms + if has_more { 0 } else { rest_ms };
         (eras.report, eras.tender, eras.asked_ms) = (report, Some(tender), Some(*began_ms));

@@ -77,7 +77,7 @@ impl PlantCore {
     fn why_eras_stall(&self, eras: &Eras) -> Option<String> {
         let (now_ms, turn_ms) = (self.now.steady_ms, self.config.tuning.era_turn_ms);
         let taken_ms = eras.round.as_ref().filter(|_| eras.tender.is_none()).map(|(.., since_ms)| now_ms - since_ms);
-        let slow = taken_ms.filter(|ms| *ms >= turn_ms);
+        let slow = taken_ms.max(eras.drops.working_since_ms().map(|ms| now_ms - ms)).filter(|ms| *ms >= turn_ms);
         let slow = slow.map(|ms| format!("this plant has been reading the archive for {} s", ms / 1000));
         let leap =
             self.replica.state().leap_failure.clone().filter(|_| now_ms < eras.started_ms + STALE_TURNS * turn_ms);

@@ -5,15 +5,19 @@ use twinlaw_archive::Fault;
 pub(super) struct Aging {
     pub disk: MemoryDisk,
     pub store: Store,
-    place: Arc<MemoryPlace>,
+    pub place: Arc<MemoryPlace>,
     pub archive: Archive,
     era: Option<EraManifest>,
 }
 
 impl Aging {
     pub fn new() -> Aging {
+        Aging::with(options())
+    }
+
+    pub fn with(options: Options) -> Aging {
         let (disk, place) = (MemoryDisk::new(1), Arc::new(MemoryPlace::new(1)));
-        let store = Store::open(Arc::new(disk.clone()), Options { checkpoint_bytes: 64, ..options() }).unwrap();
+        let store = Store::open(Arc::new(disk.clone()), Options { checkpoint_bytes: 64, ..options }).unwrap();
         Aging { disk, store, archive: Archive::new(vec![place.clone()]), place, era: None }
     }
 

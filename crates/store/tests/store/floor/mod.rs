@@ -1,6 +1,7 @@
 //! Stores with a floor, against stores that drop nothing.
 
 mod compare;
+mod ends;
 mod examples;
 mod leaping;
 mod lost_files;

@@ -304,6 +304,8 @@ fn run(seed: u64, seen: BTreeMap<&'static str, u64>) -> BTreeMap<&'static str, u
     let (checkpoint_bytes, first_dictionary_packs) = ([512, 2048, 8192][rng.usize(..3)], rng.usize(2..20));
     let options =
         Options { name_cache_bytes, archive_cache_bytes, checkpoint_bytes, first_dictionary_packs, ..options() };
+    // With the second, the oldest ends of dropped runs go.
+    let options = Options { archive_disk_bytes: [0, 4_000, 1 << 24][seed as usize % 3], ..options };
     let (places, disk) = ([seed, !seed].map(|seed| Arc::new(MemoryPlace::new(seed))), MemoryDisk::new(seed));
     let mut world = World {
         store: Some(Store::open(Arc::new(disk.clone()), options.clone()).unwrap()),
