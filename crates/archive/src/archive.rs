@@ -71,7 +71,7 @@ impl Archive {
         if self.is_called_off.load(Relaxed) { Err(Error::CalledOff) } else { Ok(()) }
     }
 
-    fn best_first(&self) -> Vec<&Watched> {
+    pub(crate) fn best_first(&self) -> Vec<&Watched> {
         let mut places = Vec::from_iter(self.places.iter().map(|place| &**place));
         places.sort_by_cached_key(|place| place.rank());
         places

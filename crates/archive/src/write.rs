@@ -216,6 +216,10 @@ impl<'a> EraWriter<'a> {
                 self.plans.add(bytes);
             }
             Item::Photo(bytes) => first_copy(topic::PHOTO, Domain::Photo.hash(bytes)),
+            Item::ArchivedPhotos(photos) => {
+                photos.iter().for_each(|photo| first_copy(topic::PHOTO, photo.0));
+                self.photos.extend(photos);
+            }
             Item::Foreign { run, .. } => self.directory.push(&[&[topic::ADOPTION], &run.writer().0, &at.key()], &[]),
             Item::Witness(Witness::Suffix { writer, tip, .. }) => self.note_witness(writer, tip.number.0, at),
             Item::Witness(Witness::History { tips, .. }) => {

@@ -77,6 +77,8 @@ pub struct Config {
     pub provenance: Provenance,
     /// This start does not wait for its keepers.
     pub start_alone: bool,
+    /// A plant lets go of a photo only once this many different archives have it.
+    pub archive_copies_min: usize,
     pub tuning: Tuning,
     /// The filler that opens a long link's windows. A network that has no windows needs none.
     pub warming_bytes: usize,

@@ -151,6 +151,9 @@ pub(crate) enum Message {
         writer: WriterId,
         tip: Tip,
     },
+    HoldsPhotos(crate::photo::Holding),
+    /// Asks a plant to fetch these photos from the sender, and to say when it holds them.
+    KeepPhotos(Vec<PhotoId>),
     /// The sender holds this chain through the tip, and all of its writer's photos but these.
     CopiedPhotos {
         writer: WriterId,
@@ -271,6 +274,8 @@ cbor_enum!(Message, "a kind of message" {
     128 => Version(version),
     129 => RollCall(number),
     130 => Presence { number, presence },
+    140 => HoldsPhotos(holding),
+    141 => KeepPhotos(photos),
 });
 
 #[derive(Debug, Clone)]

@@ -23,6 +23,10 @@ pub trait Host: Send + Sync {
     fn archive(&self) -> Option<&twinlaw_archive::Archive> {
         None
     }
+    /// Makes photos durable at a plant. Each comes with the id of its bytes.
+    fn keep_photos(&self, photos: Vec<(twinlaw_history::PhotoId, Bytes)>) -> Result<(), Deferral> {
+        Ok(self.store().photos().keep(&photos)?)
+    }
     /// Cold until these lanes, and the plans that they cite, can be read.
     fn touch_lanes(&self, snapshot: &Snapshot, parts: &[&str]) -> Result<(), Deferral> {
         Ok(snapshot.touch_lanes(parts.iter().copied())?)
@@ -256,6 +260,8 @@ pub enum Class {
     Blocking,
     /// Verifying and committing a suffix so large that other commits must not wait behind it.
     Giant,
+    /// Checking and saving photos beside the log, which mostly waits for the disk.
+    Photo,
     /// Verifying large suffixes that no plant has saved yet.
     Saving,
     /// Verifying large suffixes that an order or another plant waits for.

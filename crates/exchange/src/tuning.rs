@@ -149,6 +149,10 @@ tuning! {
     offer_again_ms: 3_000, 1_500..=4_000;
     /// How long another plant's request to copy photos waits for their pack.
     photo_question_ms: 60_000, 2_000..=60_000;
+    /// How long a plant has to copy a photo before another is asked, and how long a holder may be away before it is made up for.
+    photo_copy_ms: 2_000, 200..=4_000;
+    /// How long the plant with a photo's second copy leaves it to the other to fill the archives.
+    photo_turn_ms: 5_000, 100..=8_000;
 
     // Work lists.
     /// The least time between two requests of a connected tablet for what has changed on its list.

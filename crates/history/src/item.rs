@@ -4,8 +4,8 @@ use crate::cbor::{Codec, Reader, Writer};
 use crate::entry::{Law, Plan};
 use crate::sha_lanes::{hash_all_short, hash_short};
 use crate::{
-    Decree, Enrolment, EntryId, Hash, Header, Invalid, Keepers, Proof, Role, Run, Tip, WriterId, cbor_enum, limits,
-    merkle,
+    Decree, Enrolment, EntryId, Hash, Header, Invalid, Keepers, PhotoId, Proof, Role, Run, Tip, WriterId, cbor_enum,
+    limits, merkle,
 };
 use bytes::Bytes;
 
@@ -31,6 +31,8 @@ pub enum Item {
     Witness(Witness),
     Keepers(Keepers),
     Decree(Decree),
+    /// "I have read these photos back whole from the archives." Only a finalised fleet has this item.
+    ArchivedPhotos(Vec<PhotoId>),
 }
 
 /// "I have durably admitted this." Times are claimed, in milliseconds since 1970.
@@ -69,6 +71,7 @@ impl Item {
             Item::Witness(witness) => w.array(2).uint(5).put(witness),
             Item::Keepers(keepers) => w.array(2).uint(if keepers.is_plain() { 6 } else { 9 }).put(keepers),
             Item::Decree(decree) => w.array(2).uint(7).put(decree),
+            Item::ArchivedPhotos(photos) => w.array(2).uint(10).put(photos),
         };
     }
 
@@ -100,6 +103,11 @@ impl Item {
                 keepers if keepers.is_plain() => return Err(r.expected("a quorum or a site").into()),
                 keepers => Item::Keepers(keepers),
             },
+            (2, 10) => {
+                let photos = Vec::decode(r)?;
+                Invalid::unless_within("the number of archived photos", photos.len(), limits::ARCHIVED_PHOTOS)?;
+                Item::ArchivedPhotos(photos)
+            }
             _ => return Err(r.expected("a kind of item").into()),
         })
     }
@@ -140,6 +148,7 @@ impl Item {
             (Item::Foreign { .. }, Some(role)) => (role == Role::Plant, "an adoption"),
             (Item::Plan(_), Some(role)) => (role == Role::Plant, "a plan"),
             (Item::Keepers(_), Some(role)) => (role == Role::Plant, "a list of keepers"),
+            (Item::ArchivedPhotos(_), Some(role)) => (role == Role::Plant, "a list of archived photos"),
             (Item::Witness(_), Some(role)) => (role != Role::Root, "a witness"),
             (Item::Decree(_), Some(role)) => (role == Role::Root, "a decree"),
         };

@@ -14,6 +14,8 @@ pub const ORDER_RUN_BYTES: usize = 32 << 20;
 pub const RUN_PARENTS: usize = 16_384;
 /// Bytes in a photo.
 pub const PHOTO_BYTES: usize = 32 << 20;
+/// The ids in one list of archived photos.
+pub const ARCHIVED_PHOTOS: usize = 4_096;
 /// Items in a frame, which are decoded at once.
 pub const FRAME_ITEMS: usize = 16_384;
 /// Items in a pack.

@@ -20,6 +20,7 @@ mod loss;
 mod manifest;
 mod options;
 mod packs;
+mod photo_files;
 mod position;
 mod shelf;
 mod snapshot;
@@ -41,6 +42,7 @@ pub use lookup::{Lookup, Whereabouts};
 pub use loss::Loss;
 pub use manifest::{Manifest, Notes, Sign};
 pub use options::{Holding, Options, limits};
+pub use photo_files::{PhotoFiles, PhotoNews};
 pub use position::LogPosition;
 pub use shelf::{Shelf, Shelved};
 pub use snapshot::{

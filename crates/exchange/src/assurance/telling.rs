@@ -3,6 +3,7 @@
 use super::{QUESTION_PLANTS_MAX, QUESTION_THINGS_MAX, Thing};
 use crate::held::Held;
 use crate::message::Message;
+use crate::photo::Holders;
 use crate::roster::Roster;
 use crate::{Class, Host, LinkId, Node, Notice, Patience};
 use std::collections::{BTreeMap, BTreeSet};
@@ -50,13 +51,19 @@ fn adopters(log: &Snapshot, suffix: &Verified) -> twinlaw_store::Result<Option<B
 }
 
 /// For each thing that this plant has, what another must have for that.
-fn look_up(host: &dyn Host, things: &[Thing], adopted: &Adopted) -> Vec<Option<BTreeSet<Thing>>> {
+fn look_up(
+    host: &dyn Host,
+    things: &[Thing],
+    adopted: &Adopted,
+    at_two_sites: &BTreeSet<Thing>,
+) -> Vec<Option<BTreeSet<Thing>>> {
     let log = host.store().snapshot();
     let holders = |thing: &Thing| match (adopted.get(thing), *thing) {
         (Some(suffix), _) => adopters(&log, suffix).unwrap_or_else(|error| {
             tracing::debug!(%error, "gives no assurance of an adopted shift that it cannot look up");
             None
         }),
+        (None, _) if at_two_sites.contains(thing) => Some(BTreeSet::new()),
         (None, Thing::Seal { writer, tip }) => log.holds_seal(writer, tip).is_yes().then(|| [*thing].into()),
         (None, Thing::Photo(photo)) => log.holds_photo(photo).is_yes().then(|| [*thing].into()),
     };
@@ -69,7 +76,7 @@ impl Telling {
     pub fn on_question(
         &mut self,
         node: &mut Node,
-        (roster, held): (&Roster, &Held),
+        (roster, held, holders): (&Roster, &Held, &Holders),
         link: LinkId,
         number: u64,
         things: Vec<Thing>,
@@ -89,13 +96,16 @@ impl Telling {
             Thing::Photo(_) => None,
         };
         let (knows_all, adopted) = (plants.iter().all(is_known), things.iter().filter_map(adopted).collect());
+        // A photo's second copy need not be at a surety.
+        let is_at_two_sites = |thing: &Thing| matches!(thing, Thing::Photo(id) if holders.is_at_two_sites(node, *id));
+        let at_two_sites = things.iter().copied().filter(is_at_two_sites).collect();
         self.begun += 1;
         let (own, awaited, held) = (self.begun, BTreeSet::new(), vec![knows_all; things.len()]);
         let until_ms = node.now_ms() + WAIT_MS;
         self.open.insert(own, Question { link, number, needed: None, is_unsent: is_tablets, held, awaited, until_ms });
         node.read_within(
             (Class::Bulk, Patience::Short),
-            move |host| look_up(host, &things, &adopted),
+            move |host| look_up(host, &things, &adopted, &at_two_sites),
             move |telling: &mut Self, node, found| telling.on_looked_up(node, own, found),
         );
         Ok(())

@@ -29,8 +29,10 @@ impl Photos {
         }
         let (log, shelved) =
             (node.snapshot(), matches!(outcome, Outcome::Shelved(_) | Outcome::Adopting).then(|| outcome.clone()));
-        let is_lacking = log.wanted_photos_of(writer).next().is_some()
-            || (shelved.is_some() && held.shelf().absent_photos(writer).any(|id| !log.holds_photo(id).is_yes()));
+        let is_due = |id: PhotoId| self.is_due_from(node, link, id);
+        let is_lacking = log.wanted_photos_of(writer).any(is_due)
+            || (shelved.is_some()
+                && held.shelf().absent_photos(writer).any(|id| is_due(id) && !log.holds_photo(id).is_yes()));
         if !is_lacking {
             let Outcome::Held { safe } = outcome else { return outcome };
             return Outcome::Held { safe: self.safe_with_photos(node, link, (writer, tip), safe) };
@@ -46,7 +48,11 @@ impl Photos {
         for ((writer, tip), shelved) in self.withheld.remove(&link).into_iter().flatten() {
             if is_mesh {
                 let snapshot = node.snapshot();
-                let lacked: Vec<_> = snapshot.wanted_photos_of(writer).take(LACKED_MAX + 1).collect();
+                let lacked: Vec<_> = snapshot
+                    .wanted_photos_of(writer)
+                    .filter(|id| self.is_due_from(node, link, *id))
+                    .take(LACKED_MAX + 1)
+                    .collect();
                 if lacked.len() <= LACKED_MAX {
                     node.send(link, &Message::CopiedPhotos { writer, tip, lacked });
                 }
@@ -88,14 +94,28 @@ impl Photos {
             asked.extend(plants.get(self.questions_sent % plants.len().max(1)));
             asked.into_iter().for_each(|plant| node.send(plant, &Message::CopyPhotos { writer, tip }));
         }
-        safe.min(copied)
+        // The plant that is asked leaves out the photos that this one holds apart, since those get their second copies anyway.
+        let is_exposed = |id| {
+            (snapshot.photo_files().has(id) || self.holders.is_held_elsewhere(node, id))
+                && !self.holders.is_at_two_sites(node, id)
+        };
+        safe.min(copied).filter(|_| !(super::keeps_apart(node) && snapshot.unlogged_photos_of(writer).any(is_exposed)))
     }
 
-    pub fn set_elsewhere(&mut self, apart: BTreeSet<WriterId>, unplaced: BTreeSet<WriterId>) {
+    pub fn set_elsewhere(
+        &mut self,
+        node: &Node,
+        apart: BTreeSet<WriterId>,
+        unplaced: BTreeSet<WriterId>,
+        are_apart: super::AreApart,
+    ) {
+        self.holders.set_sites(apart.clone(), unplaced.clone(), are_apart);
+        self.doubt_second_copies(node);
         self.elsewhere.set(apart, unplaced);
     }
 
     pub fn on_commit(&mut self, node: &Node, commit: &Commit) {
+        commit.suffix.archived_photos().for_each(|id| self.on_archived(id));
         if node.role() == Role::Plant && !commit.suffix.cites_photos() {
             commit.suffix.seals().iter().for_each(|seal| self.copies.on_pack_without_photos(seal));
         }

@@ -1,12 +1,33 @@
 //! Fetching what lies behind the history: photos that entries cite, and good copies of damaged packs.
+//!
+//! Every plant logs every photo, unless its fleet is finalised and it has an archive. Such a plant [keeps photos apart](keeps_apart).
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `answers`, `copies`, `elsewhere` | what a tablet is told of its photos |
+//! | `apart` | what a plant that keeps photos apart fetches, and when |
+//! | `arrivals` | saving what it has fetched |
+//! | `holders` | which plants hold the photos that are in no archive yet |
+//! | `second` | a copy of each at another site |
+//! | `archiving` | putting each in the archives, and letting go |
+//! | `archived` | looking in the archives for a photo that no peer has |
 
 mod answers;
+mod apart;
 mod archived;
+mod archiving;
+mod arrivals;
 mod copies;
 mod elsewhere;
+mod holders;
 mod mend;
+mod second;
 #[cfg(test)]
 mod tests;
+
+pub(crate) use apart::keeps_apart;
+pub(crate) use arrivals::{Form, unpack};
+pub(crate) use holders::{AreApart, Holders, Holding};
 
 use crate::fetch::{gives_way, is_slow};
 use crate::held::Held;
@@ -15,7 +36,7 @@ use crate::link::Link;
 use crate::message::{ChainTip, Outcome, TransferId};
 use crate::safe::Safe;
 use crate::transfer::message::Want;
-use crate::transfer::{Cargo, Rests};
+use crate::transfer::{Cargo, Purpose, Rests};
 use crate::{Host, LinkId, Node, Problem, Reply};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -25,6 +46,8 @@ use twinlaw_store::{self as store, Verified};
 const BATCH_PHOTOS: usize = 4_096;
 /// Fetches from other plants at once. Photos must leave room for the history itself.
 const MESH_BATCH_PHOTOS: usize = 256;
+/// One look for missing photos goes through so many wanted ones, most of which other plants hold while archives are stalled.
+const SCANNED_PHOTOS_MAX: usize = 4_096;
 const MESH_FETCHES_MAX: usize = 2;
 /// Photos that users wait for are fetched so many at a time, which leaves the peer room for the tablet's other wants.
 const SHOWN_FETCHES_MAX: usize = 4;
@@ -42,7 +65,9 @@ const ASK_WRITER_MS: u64 = 30_000;
 /// Photos to download. [`Photos::on_began`] must be told of its transfer.
 pub(crate) struct Fetch {
     link: LinkId,
+    /// In ascending order.
     ids: Vec<PhotoId>,
+    form: Form,
     /// Whose photos these are, if they were chosen by that. Only a plant asks for several writers' at once.
     writers: Vec<WriterId>,
     /// For a user's photo, with whether the peer was catching up when it was asked.
@@ -50,8 +75,14 @@ pub(crate) struct Fetch {
 }
 
 impl Fetch {
-    pub fn want(&self) -> (LinkId, Want) {
-        (self.link, Want::Photos(self.ids.clone()))
+    fn new(link: LinkId, mut ids: Vec<PhotoId>) -> Fetch {
+        ids.sort_unstable();
+        Fetch { link, ids, form: Form::Packed, writers: Vec::new(), reply: None }
+    }
+
+    pub fn want(&self) -> (LinkId, Want, Purpose) {
+        let want = if self.form == Form::Bare { Want::BarePhotos } else { Want::Photos };
+        (self.link, want(self.ids.clone()), Purpose::Photos)
     }
 }
 
@@ -76,12 +107,24 @@ pub(crate) struct Photos {
     /// The links on which the photos' writer was asked lately, and when.
     writers_asked_ms: BTreeMap<LinkId, u64>,
     is_looking_in_archive: bool,
+    is_looking_among_archived: bool,
+    pub holders: Holders,
+    pub arrivals: arrivals::Arrivals,
+    second_copies: second::SecondCopies,
+    /// The photos of which each plant wants a second copy here, and that are not being fetched yet.
+    copies_due: BTreeMap<LinkId, BTreeSet<PhotoId>>,
+    archiving: archiving::Archiving,
     pub mender: mend::Mender,
 }
 
 impl Photos {
     pub fn is_fetching_on(&self, link: LinkId) -> bool {
         self.fetches.values().any(|fetch| fetch.link == link)
+    }
+
+    /// The form and the ids of what a transfer was asked for, if it is for photos.
+    pub fn asked(&self, transfer: TransferId) -> Option<(Form, &[PhotoId])> {
+        self.fetches.get(&transfer).map(|fetch| (fetch.form, &fetch.ids[..]))
     }
 
     /// Whose photos a transfer brings, if it was asked for one writer's.
@@ -111,12 +154,7 @@ impl Photos {
         };
         let has_room = self.fetches.values().filter(|fetch| fetch.reply.is_some()).count() < SHOWN_FETCHES_MAX;
         let (id, reply) = self.shown.pop_front_if(|_| has_room)?;
-        Some(Fetch {
-            link,
-            ids: vec![id],
-            writers: Vec::new(),
-            reply: Some((reply, is_catching_up(&node.links()[&link]))),
-        })
+        Some(Fetch { reply: Some((reply, is_catching_up(&node.links()[&link]))), ..Fetch::new(link, vec![id]) })
     }
 
     pub fn on_began(&mut self, transfer: TransferId, fetch: Fetch) {
@@ -140,14 +178,15 @@ impl Photos {
         }
         // A carrier must know whose photos it gets. And one that the peer cannot read must hold up no other writer's.
         let joins_writers = node.role() == Role::Plant && node.links()[&link].opening.problem.is_none();
-        let mut fetch = Fetch { link, ids: Vec::new(), writers: Vec::new(), reply: None };
+        let mut fetch = Fetch::new(link, Vec::new());
         while let Some((writer, from)) = self.due.get_mut(&link).and_then(BTreeMap::pop_first) {
             let snapshot = node.snapshot();
             // A tablet that has none of a chain in its log cites that writer's photos there only in fetched lanes.
-            let logged = snapshot.wanted_photos_of(writer).skip_while(|id| *id < from);
+            let is_due = |id: &PhotoId| *id >= from && self.is_due_from(node, link, *id);
+            let logged = snapshot.wanted_photos_of(writer).filter(is_due);
             let logged =
                 logged.take(if node.is_whole() || !snapshot.tips(writer).is_empty() { BATCH_PHOTOS + 1 } else { 0 });
-            let is_wanted = |id: &PhotoId| *id >= from && !snapshot.holds_photo(*id).is_yes();
+            let is_wanted = |id: &PhotoId| is_due(id) && !snapshot.holds_photo(*id).is_yes();
             let mut wanted =
                 BTreeSet::from_iter(logged.chain(held.shelf().absent_photos(writer).filter(is_wanted))).into_iter();
             fetch.writers.extend((wanted.len() > 0).then_some(writer));
@@ -168,12 +207,17 @@ impl Photos {
 
     /// Returns the fetch that is to follow it.
     pub fn on_fetched(&mut self, node: &mut Node, transfer: TransferId, problem: Option<Problem>) -> Option<Fetch> {
-        let Fetch { link, ids, writers, reply } =
+        let Fetch { link, ids, form, writers, reply } =
             self.fetches.remove(&transfer).expect("each photo transfer has its fetch");
+        if form == Form::Bare {
+            return self.on_copies_fetched(node, link, ids);
+        }
         let snapshot = node.snapshot();
-        let is_wanted = |id: &PhotoId| snapshot.wanted_photos(*id).next() == Some(*id);
+        let is_wanted = |id: &PhotoId| snapshot.wants_photo(*id);
         if self.fruitless > 0 || node.tablet_at(link).is_some() {
-            self.look_in_archive(node, ids.iter().copied().filter(is_wanted));
+            let missing = Vec::from_iter(ids.iter().copied().filter(|id| is_wanted(id) && self.is_missing(node, *id)));
+            self.look_in_archive(node, missing.iter().copied());
+            self.look_among_archived(node, missing);
         }
         match (reply, problem, writers.first()) {
             (Some((reply, was_catching_up)), problem, _) => {
@@ -209,11 +253,12 @@ impl Photos {
         let counts = |fetch: &&Fetch| !gives_way(node, fetch.link, link);
         let fetches = self.fetches.values().filter(counts);
         let claimed: BTreeSet<_> = fetches.clone().flat_map(|fetch| &fetch.ids).collect();
-        let wanted = snapshot.wanted_photos(from).chain(wrapped).take(MESH_BATCH_PHOTOS);
+        let wanted = snapshot.wanted_photos(from).chain(wrapped).take(SCANNED_PHOTOS_MAX);
+        let wanted = wanted.filter(|id| self.is_missing(node, *id)).take(MESH_BATCH_PHOTOS);
         let ids = Vec::from_iter(wanted.filter(|id| !claimed.contains(id)));
         let fetching = fetches.filter(|fetch| fetch.writers.is_empty()).count();
         let is_due = !ids.is_empty() && fetching < MESH_FETCHES_MAX && node.link(link).is_some();
-        is_due.then_some(Fetch { link, ids, writers: Vec::new(), reply: None })
+        is_due.then(|| Fetch::new(link, ids))
     }
 
     pub fn on_cited(&mut self, node: &mut Node, suffix: &Verified, origin: Origin) {
@@ -240,7 +285,7 @@ impl Photos {
         }
         let now_ms = node.now_ms();
         self.writers_asked_ms.retain(|_, asked_ms| now_ms < *asked_ms + ASK_WRITER_MS);
-        let has_wanted = |writer| node.view().wanted_photos_of(writer).next().is_some();
+        let has_wanted = |writer| node.view().wanted_photos_of(writer).any(|id| self.is_missing(node, id));
         let writers =
             node.link_ids(|link| link.greeted && !link.once && !link.peer_whole && has_wanted(link.peer.id()));
         let is_due = |link: &LinkId| !self.writers_asked_ms.contains_key(link) && !self.is_fetching_on(*link);
@@ -263,6 +308,7 @@ impl Photos {
         // A rest may have ended.
         self.due.keys().chain(self.withheld.keys()).for_each(|link| node.stir(*link));
         self.take_up_questions(node);
+        self.sweep_apart(node);
         self.ask_a_writer_for_photos(node);
         let holders = node.link_ids(|link| link.greeted && link.peer_whole && link.is_responsive(now_ms));
         node.rng().choice(holders)

@@ -53,7 +53,7 @@ fn each_question_in_a_row_that_brings_no_photo_puts_the_next_off_for_longer() {
     let (mut bench, mut photos) = (Bench::new(Role::Plant), Photos::default());
     let link = bench.link(Role::Plant);
     let rests_ms = Vec::from_iter((0..100).map(|transfer| {
-        photos.on_began(transfer, Fetch { link, ids: vec![PhotoId::default()], writers: Vec::new(), reply: None });
+        photos.on_began(transfer, Fetch::new(link, vec![PhotoId::default()]));
         assert!(photos.on_fetched(bench.node(), transfer, None).is_none());
         photos.rest_until_ms
     }));

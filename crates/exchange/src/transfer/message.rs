@@ -14,6 +14,10 @@ pub(crate) enum Want {
         until: Vec<(WriterId, Tip)>,
     },
     Photos(Vec<PhotoId>),
+    /// The same between the plants of a finalised fleet. Each photo is sent as its bytes alone, and only from the sender's disk.
+    BarePhotos(Vec<PhotoId>),
+    /// One photo in that form, which the sender may have to get from its archives.
+    AnyPhoto(PhotoId),
     /// These lanes beyond their locators, with proofs, for a suffix that the asker has had to defer.
     Causes(crate::held::Lanes),
     /// The suffixes with these names, which the peer has listed as stuck.
@@ -27,7 +31,7 @@ pub(crate) enum Want {
 }
 cbor_enum!(Want, "a kind of want" {
     0 => Chains { chains, shelf, until }, 2 => Photos(ids), 3 => Pack { writer, tip, earlier },
-    4 => Causes(lanes), 30 => Stuck(names),
+    4 => Causes(lanes), 30 => Stuck(names), 140 => BarePhotos(ids), 141 => AnyPhoto(id),
 });
 
 impl Want {
@@ -44,8 +48,8 @@ impl Want {
                     + lanes.iter().map(|(part, held)| part.len() + size_of_val(&held[..])).sum::<usize>()
             }
             Want::Stuck(names) => size_of_val(&names[..]),
-            Want::Photos(ids) => size_of_val(&ids[..]),
-            Want::Pack { .. } => 0,
+            Want::Photos(ids) | Want::BarePhotos(ids) => size_of_val(&ids[..]),
+            Want::Pack { .. } | Want::AnyPhoto(_) => 0,
         }
     }
 }

@@ -18,6 +18,8 @@ pub(crate) enum Purpose {
         shelve: bool,
     },
     Photos,
+    /// A photo that somebody waits for, and that this plant will not keep.
+    SoughtPhoto,
     Causes,
     Mend,
 }
@@ -29,7 +31,7 @@ impl Purpose {
             Purpose::Chain { writer, .. } => Some(Cargo::Chain(*writer)),
             Purpose::Stream { .. } => Some(Cargo::Stream),
             Purpose::Photos => Some(Cargo::Photos),
-            Purpose::Causes | Purpose::Mend => None,
+            Purpose::SoughtPhoto | Purpose::Causes | Purpose::Mend => None,
         }
     }
 
@@ -39,7 +41,7 @@ impl Purpose {
             Purpose::Stream { .. } => Some(ResumeKey::Stream),
             Purpose::Photos => Some(ResumeKey::Photos(peer())),
             Purpose::Causes => Some(ResumeKey::Causes(peer())),
-            Purpose::Mend => None,
+            Purpose::SoughtPhoto | Purpose::Mend => None,
         }
     }
 }

@@ -246,6 +246,17 @@ pub(crate) fn photos(snapshot: Snapshot, fleet: FleetId, ids: Vec<PhotoId>, apar
     Box::new(held.flat_map(move |photo| fallible(photo.and_then(|bytes| unsealed(fleet, &Item::Photo(bytes), apart)))))
 }
 
+/// One photo, as a suffix of its own.
+pub(crate) fn packed_photo(fleet: FleetId, bytes: Bytes) -> Pieces {
+    fallible(unsealed(fleet, &Item::Photo(bytes), true))
+}
+
+/// Those of these photos that are on this node's own disk, each as its bytes alone.
+pub(crate) fn bare_photos(snapshot: &Snapshot, ids: Vec<PhotoId>) -> Pieces {
+    let log = snapshot.log_alone();
+    Box::new(ids.into_iter().filter_map(move |id| log.photo(id).transpose()).map(|bytes| Ok((bytes?, true))))
+}
+
 /// Those of these photos that are only on the shelf, each as a suffix of its own.
 pub(crate) fn shelved_photos(host: Arc<dyn Host>, mut ids: Vec<PhotoId>) -> Pieces {
     let (snapshot, fleet) = (host.store().snapshot(), host.identity().fleet());

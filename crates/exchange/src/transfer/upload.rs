@@ -76,6 +76,13 @@ impl Uploads {
         }
     }
 
+    /// In place of [`Uploads::serve`].
+    pub fn fail(&mut self, node: &mut Node, link: LinkId, transfer: TransferId, problem: Problem) {
+        if self.open.contains_key(&(link, transfer)) {
+            self.end(node, link, transfer, End::Failed(problem));
+        }
+    }
+
     pub fn on_credit(&mut self, link: LinkId, transfer: TransferId, bytes: u64) {
         if let Some(upload) = self.open.get_mut(&(link, transfer)) {
             let bytes = bytes.min(upload.unacknowledged_bytes);

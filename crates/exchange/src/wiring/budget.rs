@@ -24,8 +24,13 @@ impl Exchange {
     }
 
     /// Names the plants at other sites than this one's, and those of which that is not known.
-    pub fn set_plants_elsewhere(&mut self, apart: BTreeSet<WriterId>, unplaced: BTreeSet<WriterId>) {
-        self.photos.set_elsewhere(apart, unplaced);
+    pub fn set_plants_elsewhere(
+        &mut self,
+        apart: BTreeSet<WriterId>,
+        unplaced: BTreeSet<WriterId>,
+        are_apart: crate::photo::AreApart,
+    ) {
+        self.photos.set_elsewhere(&self.node, apart, unplaced, are_apart);
     }
 
     /// Ends a tablet's standing links and holds its hellos back, so that no peer goes by what it has said of its lanes.

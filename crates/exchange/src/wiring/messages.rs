@@ -139,6 +139,8 @@ impl Exchange {
             Message::CopiedPhotos { writer, tip, lacked } if link.mesh => {
                 self.on_photos_copied(id, (writer, tip), lacked)
             }
+            Message::HoldsPhotos(word) if link.mesh => self.photos.on_word(&self.node, id, word),
+            Message::KeepPhotos(photos) if link.mesh => self.on_keep_photos(id, photos),
             Message::AwaitsPhotos { writer, tip } => self.carrier.on_awaits_photos(id, (writer, tip)),
             Message::Ask(ask) if link.mesh => self.touch.iter_mut().for_each(|touch| touch.on_ask(id, ask)),
             Message::Echo(echo) if !echo.is_empty() && self.roster.has_an_old_disk(id) => {}
@@ -175,6 +177,8 @@ impl Exchange {
             | Message::Echo(_)
             | Message::Roster(_)
             | Message::Handover(_)
+            | Message::HoldsPhotos(_)
+            | Message::KeepPhotos(_)
             | Message::CopyPhotos { .. }
             | Message::CopiedPhotos { .. }
             | Message::Compare { .. }
@@ -215,9 +219,14 @@ impl Exchange {
             Message::Lags { wall_ms, lags } => self.telling.lags.on_lags(&mut self.node, id, wall_ms, lags),
             Message::Ages(ages) => self.asking.on_answer(&mut self.node, id, ages)?,
             Message::AreAssured { .. } if self.node.role != Role::Plant => return Err("only a plant gives assurance"),
-            Message::AreAssured { number, things, plants } => {
-                self.assuring.on_question(&mut self.node, (&self.roster, &self.held), id, number, things, &plants)?
-            }
+            Message::AreAssured { number, things, plants } => self.assuring.on_question(
+                &mut self.node,
+                (&self.roster, &self.held, &self.photos.holders),
+                id,
+                number,
+                things,
+                &plants,
+            )?,
             Message::Assured { number, answers } if link.mesh => {
                 self.assuring.on_answer(&mut self.node, Some(id), number, &answers)
             }

@@ -26,6 +26,7 @@ mod messages;
 mod node;
 mod offers;
 mod openings;
+mod photo_search;
 mod photos;
 mod referrals;
 mod spreading;
@@ -98,6 +99,7 @@ pub struct Exchange {
     loads: referral::Loads,
     detours: referral::Detours,
     photos: photo::Photos,
+    searches: photo_search::Searches,
     refusals: crate::status::Refusals,
     cold: crate::cold::Fetcher,
     needs: needs::Needs,
@@ -151,6 +153,7 @@ impl Exchange {
             loads: referral::Loads::new(node.config.tuning.referral_queue),
             detours: Default::default(),
             photos: Default::default(),
+            searches: Default::default(),
             refusals: Default::default(),
             cold: Default::default(),
             needs: Default::default(),
@@ -190,6 +193,7 @@ impl Exchange {
         self.seal_if_due();
         self.follower.advance(&mut self.node);
         self.act_on_follower();
+        self.photos.advance(&mut self.node);
         self.advance_openings();
         self.advance_roster();
         self.advance_vouching();

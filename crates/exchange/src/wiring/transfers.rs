@@ -18,9 +18,20 @@ impl Exchange {
         want: Want,
         staged: Option<Staged>,
     ) -> Result<(), &'static str> {
-        if self.uploads.accept(&mut self.node, id, transfer, &want)? {
-            let recipe = self.recipe_for(id, want);
-            self.uploads.serve(id, transfer, recipe, staged);
+        if !self.uploads.accept(&mut self.node, id, transfer, &want)? {
+            return Ok(());
+        }
+        // A tablet asks a plant for a photo only to show it, and for one at a time.
+        let is_shown_from_elsewhere = |photos: &[_]| matches!(photos, [photo] if self.node.tablet_at(id).is_some() && !self.node.view.stores_photo(*photo).unwrap_or(true));
+        match &want {
+            Want::AnyPhoto(photo) => self.serve_any_photo((id, transfer, staged), *photo),
+            Want::Photos(photos) if is_shown_from_elsewhere(photos) => {
+                self.serve_found_photo((id, transfer, staged), photos[0], self.recipe_for(id, want));
+            }
+            _ => {
+                let recipe = self.recipe_for(id, want);
+                self.uploads.serve(id, transfer, recipe, staged);
+            }
         }
         Ok(())
     }
@@ -32,6 +43,8 @@ impl Exchange {
                 let logged = source::photos(snapshot.clone(), fleet, ids.clone(), true);
                 Box::new(logged.chain(source::shelved_photos(host.clone(), ids.clone())))
             }),
+            Want::BarePhotos(ids) => Box::new(move || source::bare_photos(&snapshot, ids.clone())),
+            Want::AnyPhoto(_) => unreachable!("it may wait for an archive, which no recipe does"),
             Want::Causes(lanes) => self.held.causes_for(&self.node, lanes),
             Want::Stuck(names) => self.held.stuck_for(&self.node, &self.fetch, names),
             Want::Pack { writer, tip, earlier } => Box::new(move || source::packs(&snapshot, writer, tip, earlier)),
@@ -101,6 +114,8 @@ impl Exchange {
                     self.downloads.set_problem(transfer, problem);
                 }
             }
+            (Ok(Some(photo)), Some((_, Purpose::SoughtPhoto))) => self.on_sought_photo_came(transfer, photo),
+            (Ok(Some(photo)), _) if self.is_saved_apart(transfer) => self.on_photo_came(transfer, photo),
             (Ok(Some(suffix)), _) => {
                 self.intake.push(Source::Transfer(transfer), suffix, None);
                 self.fetch.wants.stir();
@@ -127,7 +142,8 @@ impl Exchange {
 
     /// Lets the sender go on, or concludes the transfer, as far as its suffixes have been dealt with.
     pub(super) fn advance_download(&mut self, transfer: TransferId) {
-        let backlog = self.intake.backlog_bytes(Source::Transfer(transfer));
+        let backlog =
+            self.intake.backlog_bytes(Source::Transfer(transfer)).or(self.photos.arrivals.backlog_bytes(transfer));
         let Some(ended) = self.downloads.advance(&mut self.node, transfer, backlog) else { return };
         let Ended { link, purpose, problem, trial } = ended;
         let is_from_a_plant = self.node.link(link).is_some_and(|link| link.mesh);
@@ -152,6 +168,7 @@ impl Exchange {
                 }
             }
             Purpose::Photos => self.fetch_photos(|it| it.photos.on_fetched(&mut it.node, transfer, problem)),
+            Purpose::SoughtPhoto => self.on_sought_photo_ended(transfer, problem),
             Purpose::Causes => {
                 self.held.on_causes_fetched(&mut self.node, link, problem);
                 self.act_on_held();

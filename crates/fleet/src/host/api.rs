@@ -110,6 +110,14 @@ pub struct Answer {
     pub out_of_touch: bool,
 }
 
+#[derive(Deserialize)]
+pub struct HeldPhotos {
+    pub held: BTreeSet<PhotoId>,
+    /// A build that keeps every photo at every plant names none.
+    #[serde(default)]
+    pub archived: BTreeSet<PhotoId>,
+}
+
 impl Api {
     pub fn new(node: Node, address: String, token: &str, patience: Duration) -> Api {
         let authorization = format!("authorization: Bearer {}\r\n", token.trim());
@@ -200,15 +208,11 @@ impl Api {
         Ok(answer.found.then_some(answer.body))
     }
 
-    /// Those of the photos that are on the node's own disk, or `None` if its program has no such call.
-    pub async fn held_photos(&self, ids: impl Iterator<Item = PhotoId>) -> Result<Option<BTreeSet<PhotoId>>> {
-        #[derive(Deserialize)]
-        struct Held {
-            held: BTreeSet<PhotoId>,
-        }
+    /// Those of the photos that are on the node's own disk or are archived, or `None` if its program has no such call.
+    pub async fn held_photos(&self, ids: impl Iterator<Item = PhotoId>) -> Result<Option<HeldPhotos>> {
         let body = json!({"ids": Vec::from_iter(ids)}).to_string();
         let answer = self.call("POST", HELD_PHOTOS, None, body.into()).await?;
-        answer.found.then(|| Ok(self.parse::<Held>(&answer.body)?.held)).transpose()
+        answer.found.then(|| self.parse(&answer.body)).transpose()
     }
 
     pub fn parse<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T> {

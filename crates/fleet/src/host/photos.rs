@@ -1,5 +1,6 @@
 //! Finding out when each plant holds each photo, and reading photos back.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -36,7 +37,7 @@ pub fn ids(share: &Share) -> Result<Vec<PhotoId>> {
     Ok(ids)
 }
 
-/// Records when a plant first holds each photo. Once `is_over` is set, it asks for all the others a last time.
+/// Records when a plant first holds each photo, or knows it to be archived. Once `is_over` is set, it asks for all the others a last time.
 pub async fn watch(share: &Arc<Share>, clock: Clock, (plant, api): (u32, Api), is_over: &AtomicBool) -> Result<()> {
     struct Awaited {
         photo: u32,
@@ -54,14 +55,20 @@ pub async fn watch(share: &Arc<Share>, clock: Clock, (plant, api): (u32, Api), i
         let mut asked = Vec::from_iter(awaited.extract_if(.., |it| it.next_us <= now_us || is_last));
         while !asked.is_empty() {
             let mut some = asked.split_off(asked.len().saturating_sub(IDS_MAX));
-            let Some(held) = api.held_photos(some.iter().map(|it| ids[it.photo as usize])).await? else {
+            let Some(answer) = api.held_photos(some.iter().map(|it| ids[it.photo as usize])).await? else {
                 share.journal.add(Record::PhotosUntimed { plant });
                 return Ok(());
             };
-            let found = some.extract_if(.., |it| held.contains(&ids[it.photo as usize]));
-            let photos = Vec::from_iter(found.map(|it| it.photo));
-            if !photos.is_empty() {
-                share.journal.add(Record::PhotosHeld { plant, at_us: clock.now_us(), photos });
+            let mut take = |found: &BTreeSet<PhotoId>| {
+                let found = some.extract_if(.., |it| found.contains(&ids[it.photo as usize]));
+                Some(Vec::from_iter(found.map(|it| it.photo))).filter(|photos| !photos.is_empty())
+            };
+            let at_us = clock.now_us();
+            if let Some(photos) = take(&answer.archived) {
+                share.journal.add(Record::PhotosArchived { at_us, photos });
+            }
+            if let Some(photos) = take(&answer.held) {
+                share.journal.add(Record::PhotosHeld { plant, at_us, photos });
             }
             awaited.extend(some.into_iter().map(|it| Awaited { next_us: now_us + (now_us - it.due_us) / 10, ..it }));
         }

@@ -78,6 +78,11 @@ pub enum Record {
         at_us: i64,
         photos: Vec<u32>,
     },
+    /// A plant was first found to know that these photos have been read back from the archives.
+    PhotosArchived {
+        at_us: i64,
+        photos: Vec<u32>,
+    },
     /// A plant's program cannot say which photos it holds.
     PhotosUntimed {
         plant: u32,

@@ -12,6 +12,7 @@ use crate::workload::{Node, Workload};
 #[derive(Default)]
 pub struct PhotoTimes {
     /// From a tablet's reconnect until its photo was at two sites. In a fleet with one site, two plants count as two.
+    /// So do two archives, since a plant lets go of a photo once they have it, which may be before anybody asks.
     pub at_two_sites: Histogram,
     /// The photos that never were. Each counts as lasting until the first plant's host stopped.
     pub never: u64,
@@ -39,12 +40,21 @@ impl PhotoTimes {
                 firsts.entry(place).and_modify(|us| *us = *at_us.min(us)).or_insert(*at_us);
             }
         }
+        let mut archived_us = vec![None::<i64>; first_us.len()];
+        for record in records.iter().filter(|_| plan.archives.count() >= 2) {
+            let Record::PhotosArchived { at_us, photos } = record else { continue };
+            for photo in photos {
+                let Some(first_us) = archived_us.get_mut(*photo as usize) else { continue };
+                *first_us = Some(first_us.map_or(*at_us, |us| us.min(*at_us)));
+            }
+        }
         let stops_us = stops_us(plan, records).into_iter().filter(|(node, _)| matches!(node, Node::Plant(_)));
         let (needed, stop_us) = (places.len().min(2), stops_us.map(|(_, stop_us)| stop_us).min());
-        for (photo, firsts) in (0..).zip(first_us) {
+        for (photo, (firsts, archived_us)) in (0..).zip(first_us.into_iter().zip(archived_us)) {
             let mut firsts = Vec::from_iter(firsts.into_values());
             firsts.sort_unstable();
-            let (reached_us, due_us) = (firsts.get(needed - 1).copied(), workload.photo_due_us(photo));
+            let reached_us = firsts.get(needed - 1).copied().into_iter().chain(archived_us).min();
+            let due_us = workload.photo_due_us(photo);
             times.never += u64::from(reached_us.is_none());
             if let Some(at_us) = reached_us.or(stop_us.filter(|stop_us| *stop_us > due_us)) {
                 times.at_two_sites.add(at_us - due_us);

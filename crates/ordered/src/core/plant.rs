@@ -226,8 +226,11 @@ impl PlantCore {
         plant.pressure.observe(plant.queue.asked(), 0, now_ms);
         self.exchange.space_shifts(plant.easing.ms_per_mib(now_ms, plant.pressure.is_rising()));
         let witness_due = plant.moved && now_ms >= plant.witnessed_ms + WITNESS_MS;
-        let own_work =
-            witness_due || plant.joins.has_due() || plant.strangers.is_due() || self.exchange.has_due_witnesses();
+        let own_work = witness_due
+            || plant.joins.has_due()
+            || plant.strangers.is_due()
+            || self.exchange.has_due_witnesses()
+            || self.exchange.has_due_archived_photos();
         let put_off = plant.under_way.put_off();
         let has_orders = plant.queue.has_due(&put_off) || plant.blocked.due_ms().is_some_and(|due_ms| due_ms <= now_ms);
         let wanted = has_orders || (own_work && now_ms >= plant.rest_until_ms);
@@ -270,6 +273,7 @@ impl PlantCore {
             (keepers.is_none() && self.plant.strangers.items().next().is_none(), self.exchange.has_witnesses());
         extras.extend(self.exchange.take_witnesses().into_iter().map(Item::Witness));
         extras.extend(self.plant.strangers.items());
+        extras.extend(self.exchange.take_archived_photos());
         if witness_due {
             (self.plant.moved, self.plant.witnessed_ms) = (false, self.now.steady_ms);
             extras.push(Item::Witness(self.history_witness()));

@@ -5,14 +5,17 @@ mod sightings;
 
 use crate::read::{no_such_part, under};
 use crate::recall::Unwritten;
+use crate::replica::photos::photo_unless_archived;
 use crate::{At, Code, Error, Replica, Result};
 use bytes::Bytes;
 use lanes::Chosen;
 use std::collections::BTreeSet;
 use twinlaw_audit::{Claim, Fault, limits};
 use twinlaw_exchange::LaneRequest;
-use twinlaw_history::{Enrolment, Item, Role, WriterId, unsealed_suffix};
+use twinlaw_history::{Enrolment, Item, PhotoId, Role, WriterId, unsealed_suffix};
 use twinlaw_store::{Snapshot, Spool};
+
+type FindPhoto<'a> = &'a dyn Fn(PhotoId) -> Result<Option<Bytes>>;
 
 #[derive(Debug, Clone)]
 pub struct ExportRequest {
@@ -39,10 +42,15 @@ impl Replica {
     /// An export file. A tablet seals its journal first, since only sealed runs can be proven. It fails while plants owe the
     /// part or a component something that makes it read worse, which a running plant writes first.
     pub fn export(&self, request: &ExportRequest) -> Result<Vec<u8>> {
-        Ok(self.export_unless_owed(request)??)
+        Ok(self.export_unless_owed(request, &|id| self.archived_photo(id))??)
     }
 
-    pub fn export_unless_owed(&self, request: &ExportRequest) -> Result<Result<Vec<u8>, Unwritten>> {
+    /// `find` gets a photo that is neither on this node's disk nor in an era.
+    pub fn export_unless_owed(
+        &self,
+        request: &ExportRequest,
+        find: FindPhoto<'_>,
+    ) -> Result<Result<Vec<u8>, Unwritten>> {
         let ExportRequest { part, at, photos, as_held, now_ms } = request;
         // Even at an earlier basis, it signs that these are all the heads that it holds.
         self.require_current()?;
@@ -79,7 +87,7 @@ impl Replica {
         excerpt.spool.packs().try_for_each(|pack| suffix.append_pack(&pack?))?;
         let witnesses: BTreeSet<_> = sightings.iter().map(|sighting| sighting.proof.seal.writer).collect();
         let photographed = chosen.iter().filter(|chosen| *photos && chosen.is_subject);
-        append_rest(&snapshot, witnesses.difference(&introduced.writers), photographed, &mut suffix)?;
+        append_rest(&snapshot, witnesses.difference(&introduced.writers), (photographed, find), &mut suffix)?;
         let suffix = in_memory(&suffix)?;
         twinlaw_audit::check_size(suffix.clone(), snapshot.fleet())?;
 
@@ -97,17 +105,23 @@ fn append_root_chains(snapshot: &Snapshot, suffix: &mut Spool) -> Result<()> {
     Ok(snapshot.missing(&chains).try_for_each(|pack| suffix.append_pack(&pack?.bytes))?)
 }
 
-/// Appends the enrolments of `writers`, and those photos of `lanes` that are held.
+/// Appends the enrolments of `writers`, and the photos of `lanes`, but for those that no plant has been given.
 fn append_rest<'a>(
     snapshot: &Snapshot,
     writers: impl Iterator<Item = &'a WriterId>,
-    lanes: impl Iterator<Item = &'a Chosen>,
+    (lanes, find): (impl Iterator<Item = &'a Chosen>, FindPhoto<'_>),
     suffix: &mut Spool,
 ) -> Result<()> {
     let enrolments = writers.filter_map(|writer| snapshot.enrolment(*writer).cloned()).map(Item::Enrolment);
     let runs = lanes.flat_map(|chosen| chosen.lane.runs());
     let cited: BTreeSet<_> = runs.flat_map(|held| &held.run.summary().photos).map(|(photo, _)| *photo).collect();
-    let photos = cited.into_iter().filter_map(|photo| snapshot.photo(photo).transpose());
+    let read = |id| match snapshot.log_alone().photo(id)?.map_or_else(|| find(id), |bytes| Ok(Some(bytes))) {
+        Ok(None) => photo_unless_archived(snapshot, id),
+        // An era may have the photo, and its block may be cached.
+        Err(error) => snapshot.photo(id)?.ok_or(error).map(Some),
+        found => found,
+    };
+    let photos = cited.into_iter().filter_map(|photo| read(photo).transpose());
     let items = enrolments.map(Ok).chain(photos.map(|bytes| Ok(Item::Photo(bytes?))));
     unsealed_suffix(snapshot.fleet(), items, |pack| {
         require_room(suffix.len())?;

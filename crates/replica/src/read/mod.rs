@@ -26,10 +26,9 @@ pub use withheld::{Showing, Withheld, Withholding};
 pub use writers::WriterStatus;
 
 use crate::{Code, Error, Replica, Result};
-use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use twinlaw_history::{Basis, Enrolment, PhotoId, Position};
+use twinlaw_history::{Basis, Enrolment, Position};
 use twinlaw_laws::{Laws, State};
 use twinlaw_store::LogPosition;
 
@@ -136,24 +135,6 @@ impl Replica {
         let after = std::mem::replace(after, reader.snapshot.position());
         let after = if reader.snapshot.has_dropped(after) { LogPosition::default() } else { after };
         Ok(reader.unsealed(part).is_some() || !reader.snapshot.lane(part, after)?.is_empty())
-    }
-
-    pub fn photo(&self, id: PhotoId) -> Result<Bytes> {
-        let reader = self.reader();
-        let photo = match reader.unsealed_photo(id) {
-            None => reader.snapshot.photo(id)?,
-            unsealed => unsealed,
-        };
-        photo.ok_or_else(|| Error::new(Code::NoSuchPhoto, format!("photo {id} is not held here")))
-    }
-
-    /// Those of the photos that are in this node's own log or journal. This asks no peer and no archive.
-    pub fn held_photos(&self, ids: Vec<PhotoId>) -> Result<Vec<PhotoId>> {
-        let (reader, mut held) = (self.reader(), Vec::new());
-        for id in ids {
-            held.extend((reader.unsealed_photo(id).is_some() || reader.snapshot.logs_photo(id)?).then_some(id));
-        }
-        Ok(held)
     }
 
     pub(crate) fn reader_for(&self, part: &str, at: &At) -> Result<Reader<'_>> {

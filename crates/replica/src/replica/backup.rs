@@ -38,7 +38,7 @@ impl Replica {
     /// that cannot be read.
     pub fn backup(&self, target: Arc<dyn Disk>) -> Result<BackedUp> {
         let _same_floor = self.floor_lock.read();
-        let shelved = self.store.shelf().list();
+        let (shelved, photos) = (self.store.shelf().list(), self.store.photos().ids());
         let following_now = || self.offline().map(|tablet| tablet.following(self));
         let (mut following, reader) = self.under_one_list(|| (following_now(), self.reader()));
         let (journal, snapshot) =
@@ -59,6 +59,14 @@ impl Replica {
         notes.iter().try_for_each(|(key, value)| copy.set_note(key, Some(value)))?;
         if self.is_tablet() {
             copy.raise_generation(GENERATIONS_IN_A_BACKUP)?;
+        }
+        for id in photos {
+            match self.store.photos().get(id)? {
+                Some(bytes) => copy.store.photos().keep(&[(id, bytes)])?,
+                // It was let go meanwhile. A plant that is restored from the copy finds it in the archives.
+                None if self.store.snapshot().is_photo_archived(id) => {}
+                None => return Err(Error::new(Code::Damaged, format!("the file of photo {id} is damaged or gone"))),
+            }
         }
         let mut has_moved = false;
         for suffix in shelved {

@@ -33,6 +33,7 @@ impl Replica {
     /// Admits each suffix whole or not at all, in one batch. They may come in any order. After an
     /// error none is admitted.
     pub fn admit(&self, suffixes: &[Arc<Verified>]) -> Result<Admission> {
+        self.keep_attached_photos(suffixes)?;
         let _room = self.promise_room(suffixes)?;
         let Batch { mut writer, outcomes, added } =
             self.store.batch(&Vec::from_iter(suffixes.iter().map(|it| &**it)))?;

@@ -15,6 +15,7 @@ mod ledger;
 mod losses;
 mod notes;
 mod opening;
+pub(crate) mod photos;
 mod plans;
 mod provenance;
 pub mod room;

@@ -165,6 +165,12 @@ impl Replica {
         if Room::needed_by(suffix) == Room::Shifts { self.room().require_all() } else { Ok(()) }
     }
 
+    /// Photos stop short of the room that shifts and orders may use, since they pile up while the archives are stalled.
+    pub(super) fn require_room_for_photos(&self, size_bytes: u64) -> Result<()> {
+        let reserve = &self.hold_reserve;
+        reserve.room_for(size_bytes + DROP_FACTOR * reserve.size_bytes()).require_all()
+    }
+
     /// For a tick with orders other than holds. A small one fits in what [`Room::All`] leaves free.
     pub fn require_room_for_orders(&self, tick_bytes: u64) -> Result<()> {
         let reserve = &self.hold_reserve;

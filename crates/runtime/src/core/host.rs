@@ -75,6 +75,10 @@ impl twinlaw_exchange::Host for Host {
         self.0.archive()
     }
 
+    fn keep_photos(&self, photos: Vec<(twinlaw_history::PhotoId, Bytes)>) -> Result<(), Deferral> {
+        Ok(self.0.keep_photos(photos)?)
+    }
+
     fn touch_lanes(&self, snapshot: &Snapshot, parts: &[&str]) -> Result<(), Deferral> {
         Ok(self.0.touch_lanes(snapshot, parts.iter().copied())?)
     }

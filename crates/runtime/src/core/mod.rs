@@ -100,6 +100,7 @@ impl Core {
             tuning,
             provenance: replica.provenance(),
             start_alone,
+            archive_copies_min: archiving.copies_min,
         };
         let exchange = Exchange::new(Arc::new(host::Host(replica.clone())), peers, seed, now);
         if let Some(tablet) = Shared::new(&replica) {
@@ -172,6 +173,15 @@ impl Core {
     /// Asks a connected peer for a photo. The reply does not say that the peer had it.
     pub fn fetch_photo(&mut self, id: PhotoId, reply: Reply<()>) {
         self.exchange().fetch_photo(id, relay(reply));
+    }
+
+    /// Gets a photo that a plant does not hold from a plant that does, or from an archive. None if it is in neither.
+    pub fn find_photo(&mut self, id: PhotoId, reply: Reply<Option<bytes::Bytes>>) {
+        let explain = |problem| match problem {
+            exchange::Problem::Deferred(why) if why.delay == exchange::Delay::Archive => Error::archive_stalled(why),
+            problem => Error::from(problem),
+        };
+        self.exchange().find_photo(id, Box::new(move |found| reply(found.map_err(explain))));
     }
 
     /// Fetches what a read has found [cold](Error::unfetched). The read should keep the pins through all its later tries.

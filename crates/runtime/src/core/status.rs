@@ -60,8 +60,11 @@ pub struct Status {
     /// Orders that have no answer yet.
     pub orders_waiting: usize,
     pub forks: Vec<Fork>,
-    /// Photos that entries cite and that a plant has yet to fetch, up to 10,000.
+    /// Photos that entries cite and that a plant has yet to fetch, up to 10,000. One that keeps photos apart leaves out
+    /// those that another plant in reach holds.
     pub photos_missing: usize,
+    /// Photos that a plant keeps in files of their own until the archives have them.
+    pub photos_unarchived: usize,
     /// Parts of the log that are damaged and not mended yet.
     pub damage: Vec<String>,
     pub recovery: Recovery,
@@ -146,7 +149,8 @@ impl Core {
             site: plant.site,
             orders_waiting: plant.orders_waiting,
             forks: Vec::new(),
-            photos_missing: 0,
+            photos_missing: exchange.photos_missing(if is_plant { 10_000 } else { 0 }),
+            photos_unarchived: replica.store().photos().count(),
             damage: replica.store().damage().iter().map(ToString::to_string).collect(),
             recovery: Recovery::default(),
             exchange: exchange.status(),
@@ -176,8 +180,6 @@ impl Core {
             }
             status.forks =
                 snapshot.forks().map(|(writer, tips)| Fork { name: name(&snapshot, writer), writer, tips }).collect();
-            status.photos_missing =
-                snapshot.wanted_photos(Default::default()).take(if is_plant { 10_000 } else { 0 }).count();
             Ok(status)
         };
         // A tablet's history hash may have to load lanes. A plant's is at hand, and must come also under load.

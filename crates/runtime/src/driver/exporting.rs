@@ -1,7 +1,7 @@
 //! An export at a running node. A plant first writes what it owes the export's parts.
 
 use super::Runtime;
-use crate::{ExportRequest, Result, Roles};
+use crate::{Code, Error, ExportRequest, Result, Roles};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -15,8 +15,13 @@ impl Runtime {
     pub fn export(&self, request: &ExportRequest) -> Result<Vec<u8>> {
         // The orders that are still queued are dropped with it.
         let (replica, client, mut began) = (self.replica(), Arc::new(()), None);
+        let find = |id| {
+            let (sender, answer) = mpsc::channel();
+            self.find_photo(id, Box::new(move |found| _ = sender.send(found)));
+            answer.recv().unwrap_or_else(|_| Err(Error::new(Code::Busy, "the node is stopping")))
+        };
         loop {
-            let unwritten = match replica.export_unless_owed(request)? {
+            let unwritten = match replica.export_unless_owed(request, &find)? {
                 Ok(file) => return Ok(file),
                 Err(unwritten) => unwritten,
             };

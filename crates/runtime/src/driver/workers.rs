@@ -19,6 +19,7 @@ fn niceness(class: Class) -> i32 {
     match class {
         Class::Urgent | Class::Commit | Class::Fetch => 0,
         Class::Sending | Class::Blocking | Class::Giant | Class::LateEra => 5,
+        Class::Photo => 6,
         Class::Saving => 7,
         Class::Hurried => 9,
         Class::Bulk => 12,
@@ -33,6 +34,7 @@ fn threads_max(class: Class, cores: usize) -> Option<usize> {
     match class {
         // These mostly wait for the disk.
         Class::Urgent => Some(20),
+        Class::Photo => Some(8),
         Class::Sending => Some(4),
         Class::Commit => Some(3),
         Class::Giant

@@ -535,7 +535,7 @@ fn a_reload_ends_no_escape_of_a_part_that_is_archived_before_or_after_it() {
         }
         let request = ExportRequest { part: "P".into(), at: At::Latest, photos: false, as_held: false, now_ms: NOW_MS };
         assert!(
-            warm(&plant, &archive, || plant.export_unless_owed(&request)).is_err(),
+            warm(&plant, &archive, || plant.export_unless_owed(&request, &|_| Ok(None))).is_err(),
             "{is_dropped_first} {gets_a_count}"
         );
         while twinlaw_archive::without_waiting(|| plant.tend_catalogue()).unwrap() == Upkeep::More {}

@@ -144,7 +144,8 @@ impl Checker {
         let patch = unsaved.or(saved.iter().flat_map(|saved| &saved.patches).find(|(_, id)| is_owed(&id.0)));
         demand!("P1", patch.is_none(), "{tablet} was told that {plant} has saved its suffix, which lacks {patch:?}");
         // A photo that the tablet has let go of must come from the plants that have it.
-        let photo = saved.iter().flat_map(|saved| &saved.photos).find(|id| lacks(&id.0) && !ours.is_gone(&id.0));
+        let is_owed = |photo| lacks(photo) && !ours.is_gone(photo) && !self.is_kept_apart_for(world, plant, photo);
+        let photo = saved.iter().flat_map(|saved| &saved.photos).find(|id| is_owed(&id.0));
         demand!("P1", photo.is_none(), "{tablet} was told that {plant} has saved its suffix, without {photo:?}");
         if world.is_running(tablet) && Arc::ptr_eq(&list, &world.replica(tablet).work_list()) {
             for run in shown.iter().flat_map(|pack| &pack.runs) {

@@ -16,7 +16,7 @@ impl Checker {
         // A plant that has lost its disk may have forgotten the other sites.
         let knows_sites = self.are_sites_named() && self.plants().all(|(_, it)| it.losses == 0);
         let sites_min = if knows_sites { self.count_sites(self.plants().map(|it| it.0)).min(2) } else { 1 };
-        for thing in &gone {
+        for thing in gone.iter().filter(|thing| !self.is_archived(thing)) {
             let holders = Vec::from_iter(self.plants().filter(|(_, it)| it.ever_logged.contains(thing)));
             let plants = BTreeSet::from_iter(holders.iter().map(|(_, it)| it.writer)).len();
             let sites = self.count_sites(holders.iter().map(|it| it.0));

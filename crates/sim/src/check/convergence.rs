@@ -77,14 +77,7 @@ impl Checker {
         if let Some((id, _)) = others.iter().find(|(_, pack)| is_admissible(plant, &others, pack)) {
             return Some(format!("a plant lacks the pack {id:?}, which {:?} have", self.holders(*id)));
         }
-        let delivered =
-            self.ledger.saved.iter().filter(|it| it.patches.iter().all(|(_, id)| plant.things.contains(&id.0)));
-        for photo in delivered.flat_map(|saved| &saved.photos).filter(|id| !self.ledger.destroyed.contains(&id.0)) {
-            if let Some((node, _)) = self.remaining_plants().find(|(_, it)| !it.holdings.things.contains(&photo.0)) {
-                return Some(format!("{node} lacks the photo {photo:?}"));
-            }
-        }
-        self.left_behind()
+        self.unsettled_photo().or_else(|| self.left_behind())
     }
 
     /// The parts for which plants refuse this tablet's grown list. It shows a run there that they have only on their shelves,

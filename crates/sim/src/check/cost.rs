@@ -33,7 +33,11 @@ impl Checker {
     pub fn lacked_photos(&self, plant: NodeId) -> usize {
         let held = &self.machines[&plant].holdings;
         let cited = held.runs().chain(held.shelved().flat_map(|pack| &pack.runs)).flat_map(|run| &run.photos);
-        let lacked = cited.filter(|photo| !held.things.contains(*photo) && !held.shelved().any(|pack| pack.has(photo)));
+        let lacked = cited.filter(|photo| {
+            !held.things.contains(*photo)
+                && !held.archived.contains(*photo)
+                && !held.shelved().any(|pack| pack.has(photo))
+        });
         HashSet::from_iter(lacked).len()
     }
 }

@@ -46,6 +46,8 @@ pub(super) struct PackFacts {
     pub runs: Vec<RunFacts>,
     /// Its plans and photos.
     pub blobs: Vec<Thing>,
+    /// The photos that it calls archived.
+    pub archived: Vec<Thing>,
     /// The newest list of keepers that it declares.
     pub keepers: Option<twinlaw_history::Keepers>,
 }
@@ -99,6 +101,7 @@ impl PackFacts {
                 Item::Foreign { run, .. } => facts.runs.push(RunFacts::of(run, true)),
                 Item::Plan(bytes) => facts.blobs.push(Domain::Plan.hash(bytes)),
                 Item::Keepers(list) => facts.keepers = Some(list.clone()),
+                Item::ArchivedPhotos(photos) => facts.archived.extend(photos.iter().map(|photo| photo.0)),
                 Item::Photo(bytes) => facts.blobs.push(Domain::Photo.hash(bytes)),
                 _ => {}
             }

@@ -34,6 +34,8 @@ pub(super) struct Holdings {
     pub open: BTreeMap<SealId, Rc<PackFacts>>,
     /// All in the log.
     pub things: HashSet<Thing>,
+    /// The photos that its log calls archived.
+    pub archived: HashSet<Thing>,
     /// A tablet's own packs that it had no room to write. Its journal has their patches and photos.
     pub in_memory: Vec<Rc<PackFacts>>,
     shelf: BTreeMap<Hash, Vec<Rc<PackFacts>>>,
@@ -90,6 +92,7 @@ impl Holdings {
 
     pub fn add(&mut self, pack: Rc<PackFacts>) {
         self.things.extend(pack.things());
+        self.archived.extend(&pack.archived);
         if let Some(seal) = pack.seal.as_ref().filter(|seal| self.seals.insert(seal.id)) {
             self.open.retain(|id, _| Some(*id) != seal.previous);
             self.open.extend(seal.more.then(|| (seal.id, pack.clone())));

@@ -36,6 +36,7 @@ mod holdings;
 mod keepers;
 mod lots;
 mod once;
+pub(crate) mod photos;
 mod pieces;
 mod position;
 mod reach;
@@ -78,8 +79,10 @@ struct Machine {
     /// It last went back to a list with a run that lacked its pack, and no start since has found that list served.
     went_back_waiting: bool,
     holdings: Holdings,
+    /// The photos that a plant's present disk has in files of their own.
+    photo_files: BTreeSet<facts::Thing>,
     floor: eras::Floor,
-    /// All that its log has had, on any disk.
+    /// All that its log or its photos' files have had, on any disk.
     ever_logged: foldhash::HashSet<facts::Thing>,
     /// Since when its disk has had each pack without a break, in the log or on the shelf.
     held_from_ms: BTreeMap<SealId, u64>,
@@ -131,6 +134,7 @@ pub(crate) struct Checker {
     calls: answers::Calls,
     recorded: once::Recorded,
     keepers: keepers::Keepers,
+    photos: photos::Photos,
     releases: releases::Releases,
     pub recalls: recalls::Recalls,
     /// The heats whose recall some order has been sent to end.
@@ -148,6 +152,7 @@ impl Checker {
             is_whole: role == Role::Plant,
             went_back_waiting: false,
             holdings: Holdings::default(),
+            photo_files: BTreeSet::new(),
             floor: Default::default(),
             ever_logged: Default::default(),
             held_from_ms: BTreeMap::new(),
@@ -203,6 +208,9 @@ impl Checker {
             self.forget_an_unnoted_fleet(node);
         }
         self.machine(node).ran_ms = world.now_ms();
+        if self.machines[&node].role == Role::Plant {
+            self.look_at_photo_files(world, node);
+        }
         if before != seen {
             self.note_lacking(node, world.now_ms());
             self.look_at_disk(world, node, before.0 != seen.0);
@@ -287,6 +295,7 @@ impl Checker {
         let machine = &self.machines[&node];
         if machine.role == Role::Plant && pack.writer() == Some(machine.writer) {
             self.check_decided_once(world, node, pack);
+            self.check_archived_photos(world, node, pack);
             self.check_releases(world, node, pack, world.tick_handed_out_ms(node, pack.id()));
         }
     }

@@ -23,6 +23,7 @@ pub(crate) struct Saved {
 #[derive(Clone, Default)]
 pub(crate) struct Kept {
     holdings: Holdings,
+    photo_files: BTreeSet<Thing>,
     saved: Vec<Rc<Saved>>,
     is_whole: bool,
     went_back_waiting: bool,
@@ -75,9 +76,10 @@ impl Checker {
     }
 
     pub fn kept(&self, node: NodeId) -> Kept {
-        let Machine { holdings, saved, is_whole, went_back_waiting, .. } = &self.machines[&node];
+        let Machine { holdings, photo_files, saved, is_whole, went_back_waiting, .. } = &self.machines[&node];
         Kept {
             holdings: holdings.clone(),
+            photo_files: photo_files.clone(),
             saved: saved.clone(),
             is_whole: *is_whole,
             went_back_waiting: *went_back_waiting,
@@ -88,7 +90,7 @@ impl Checker {
     pub fn on_restored(&mut self, node: NodeId, kept: Kept) {
         self.has_lost_a_founder |= self.machines[&node].role == Role::Plant && !self.reach.is_formed;
         let machine = self.machine(node);
-        (machine.holdings, machine.saved) = (kept.holdings, kept.saved);
+        (machine.holdings, machine.photo_files, machine.saved) = (kept.holdings, kept.photo_files, kept.saved);
         (machine.is_whole, machine.losses) = (kept.is_whole || machine.role == Role::Plant, machine.losses + 1);
         machine.knew_fleet_ms = None;
         (machine.is_established, machine.went_back_waiting) = (false, kept.went_back_waiting);
@@ -101,7 +103,7 @@ impl Checker {
     }
 
     pub(super) fn note_losses_of(&mut self, may_go: impl Fn(&Thing) -> bool, pack_may_go: impl Fn(&SealId) -> bool) {
-        let (mut packs, mut things) = (BTreeSet::new(), HashSet::default());
+        let (mut packs, mut things) = (BTreeSet::new(), HashSet::from_iter(self.photos_kept_apart()));
         for machine in self.machines.values() {
             things.extend(
                 machine
@@ -186,7 +188,8 @@ impl Checker {
             demand!("P1", holdings.has_on_disk(id) || is_safe() || is_adopted(), "{node} let go of the pack {id:?}");
         }
         let has = |photo: &Thing| {
-            holdings.things.contains(photo) || holdings.shelved().any(|pack| pack.blobs.contains(photo))
+            let is_held = holdings.things.contains(photo) || self.machines[&node].photo_files.contains(photo);
+            is_held || self.is_archived(photo) || holdings.shelved().any(|pack| pack.blobs.contains(photo))
         };
         let photos = self.ledger.saved.iter().flat_map(|saved| &saved.photos).filter(|_| !packs.is_empty());
         for photo in photos.filter(|photo| packs.iter().any(|pack| pack.blobs.contains(&photo.0)) && !has(&photo.0)) {

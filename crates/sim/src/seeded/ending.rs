@@ -61,6 +61,7 @@ impl Run {
         self.check_archived();
         self.unload_carriers();
         self.check_budgets();
+        self.read_photos();
         self.go_quiet();
         self.measure_syncs();
         self.retire_and_return();
@@ -84,6 +85,16 @@ impl Run {
             self.cut_a_tablet_from_its_peers();
         } else if self.one_in(4) {
             self.suspend_a_tablet();
+        }
+    }
+
+    /// The plants take turns to give each photo that was acknowledged and delivered.
+    fn read_photos(&mut self) {
+        for (index, id) in self.check.delivered_photos().into_iter().enumerate() {
+            let plant = self.plants[index % self.plants.len()];
+            let found = self.world.photo(plant, id).map(|bytes| twinlaw_history::Domain::Photo.hash(&bytes));
+            demand!("photos", found.as_ref().is_ok_and(|it| *it == id.0), "{plant} cannot give {id:?}: {found:?}");
+            self.check.tally.add("photos: read at the end", 1);
         }
     }
 

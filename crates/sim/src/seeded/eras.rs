@@ -1,17 +1,17 @@
 //! Fleets with an archive and tiny budgets, and what befalls their places.
 //!
-//! No fault takes the last whole copy of an object. That would be a loss, as of the last disk that has a pack.
+//! No fault takes the last whole copy of an object or a photo. That would be a loss, as of the last disk that has a pack.
 
 use super::Run;
 use super::shape::{Action, among};
-use crate::check::{demand, eras::name_of};
+use crate::check::{demand, eras::name_of, photos};
 use crate::{NodeId, World};
 use bytes::Bytes;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_archive::{Archive, Blocks, Fault, MemoryPlace, Shape};
-use twinlaw_history::Hash;
+use twinlaw_history::{Domain, Hash, PhotoId};
 use twinlaw_runtime::{Archiving, Code, Error};
 
 pub(super) const FAULTS: &[Action] = &[
@@ -76,7 +76,7 @@ impl Troubles {
 }
 
 fn is_whole((name, bytes): &(String, Bytes)) -> bool {
-    *name == name_of(Blocks::name_of(bytes))
+    *name == name_of(Blocks::name_of(bytes)) || *name == photos::name_of(PhotoId(Domain::Photo.hash(bytes)))
 }
 
 impl Run {
@@ -139,7 +139,7 @@ impl Run {
     /// What `twinlaw archive accept` does.
     fn name_place(&mut self, place: usize) {
         let (archive, fresh) = (Archive::new(vec![self.world.places()[place].clone()]), self.rng.u128(..));
-        let fresh = Hash(twinlaw_history::Domain::Key.hash(&fresh.to_le_bytes()));
+        let fresh = Hash(Domain::Key.hash(&fresh.to_le_bytes()));
         archive.accept(0, self.world.root().fleet(), Some(fresh)).expect("a healthy place takes an id");
     }
 
@@ -397,7 +397,8 @@ impl Run {
         self.faults.troubles.has_lost_an_id |= self.world.places()[place].edit(|objects| {
             let id = objects.get("id").cloned();
             objects.retain(|name, bytes| {
-                let may_go = elsewhere.contains_key(name) || (count > 1 && !name.starts_with("objects/"));
+                let is_history = name.starts_with("objects/") || name.starts_with("photos/");
+                let may_go = elsewhere.contains_key(name) || (count > 1 && !is_history);
                 if !may_go || bytes.is_empty() || rng.u8(..odds) > 0 {
                     return true;
                 }

@@ -49,6 +49,13 @@ impl World {
         self.wait(pending)
     }
 
+    /// What `GET /v1/photo` does at a plant, but for its last try with any peer.
+    pub fn photo(&mut self, plant: NodeId, id: twinlaw_history::PhotoId) -> Result<bytes::Bytes> {
+        let pending = self.begin(plant, move |core, reply| core.find_photo(id, reply));
+        let found = self.replica(plant).stored_photo(id).transpose().or(self.wait(pending).transpose());
+        found.unwrap_or_else(|| self.fetching(plant, |it| it.photo(id)))
+    }
+
     /// Runs until the answer comes.
     pub fn wait<T>(&mut self, pending: Pending<T>) -> Result<T> {
         let mut answer = None;

@@ -117,7 +117,8 @@ pub(crate) fn register(held: &mut Snapshot, seal: Option<Link>, mention: &Mentio
             declarations.insert_mut((writer, tip), lists);
         }
         (Mention::Photo(photo), _) => held.state_mut().wanted_photos.remove(*photo),
-        (Mention::CitedPhoto(photo, writer), _) if !held.logs_photo(*photo)? => {
+        (Mention::ArchivedPhoto(photo), _) if !held.shared.is_tablet => held.state_mut().wanted_photos.remove(*photo),
+        (Mention::CitedPhoto(photo, writer), _) if !held.accounts_for_photo(*photo)? => {
             held.state_mut().wanted_photos.insert(*photo, *writer)
         }
         _ => {}

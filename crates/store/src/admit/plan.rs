@@ -6,6 +6,7 @@ use super::lanes::{Novelty, Survey};
 use super::seals::Seals;
 use crate::index::{Row, Topic};
 use crate::log::{Header, Kind};
+use crate::snapshot::ARCHIVED_PHOTO;
 use crate::suffix::{Mention, PackFacts};
 use crate::{Holding, Missing, Result, Snapshot, Verified};
 use std::ops::Range;
@@ -105,12 +106,13 @@ impl Plan {
             rows.extend(facts.packs[pack].mentions.iter().filter_map(|(item, mention)| {
                 let (topic, id, number) = match mention {
                     Mention::Plan(plan) => (Topic::Plan, &plan.0, 0),
-                    Mention::Photo(photo) => (Topic::Photo, &photo.0, 0),
+                    Mention::Photo(photo) | Mention::ArchivedPhoto(photo) => (Topic::Photo, &photo.0, 0),
                     Mention::Adoption(writer) => (Topic::Adoption, &writer.0, 0),
                     Mention::Witness(writer, number) => (Topic::Witness, &writer.0, number.0),
                     _ => return None,
                 };
-                Some(Row::new(facts.keys.key(topic, id), number, *item, place, 0, facts.keys.print(id)))
+                let count = if matches!(mention, Mention::ArchivedPhoto(_)) { ARCHIVED_PHOTO } else { 0 };
+                Some(Row::new(facts.keys.key(topic, id), number, *item, place, count, facts.keys.print(id)))
             }));
             rows.extend(facts.packs[pack].orders.iter().map(|(item, key)| Row::new(*key, 0, *item, place, 0, 0)));
         }
@@ -128,7 +130,7 @@ fn carries_news(held: &Snapshot, pack: &PackFacts) -> Result<bool> {
     for (_, mention) in &pack.mentions {
         let is_held = match mention {
             Mention::Plan(plan) => held.holds(&Missing::Plan(*plan)).known()?,
-            Mention::Photo(photo) => held.logs_photo(*photo)?,
+            Mention::Photo(photo) => held.photo_files().has(*photo) || held.accounts_for_photo(*photo)?,
             Mention::Enrolment(enrolment) => held.enrolment(enrolment.id()).is_some(),
             _ => true,
         };

@@ -156,7 +156,7 @@ impl<'a> Vouched<'a> {
         state.entries += self.facts.runs.iter().map(|run| u64::from(run.row.count())).sum::<u64>();
         // With no index, it has taken a photo that was cited after it came for a wanted one.
         for mention in self.facts.packs.iter().flat_map(|pack| &pack.mentions) {
-            if let (_, Mention::Photo(photo)) = mention {
+            if let (_, Mention::Photo(photo) | Mention::ArchivedPhoto(photo)) = mention {
                 state.wanted_photos.remove(*photo);
             }
         }

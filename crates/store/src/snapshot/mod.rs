@@ -5,6 +5,7 @@ mod damage;
 mod feed;
 mod holes;
 mod lanes;
+mod photos;
 mod reader;
 mod slices;
 mod things;
@@ -13,6 +14,7 @@ pub use chains::LoggedPack;
 pub use feed::{Changes, Cursor, NotACursor};
 pub use lanes::RunPlace;
 pub(crate) use lanes::{inside, spans};
+pub(crate) use photos::ARCHIVED_PHOTO;
 pub use reader::RunReader;
 pub use slices::{SLICE_RUNS_MIN, Slice};
 pub use things::Witnessed;
@@ -39,6 +41,7 @@ pub(crate) struct Shared {
     pub keys: Keys,
     pub packs: Packs,
     pub blocks: Arc<Blocks>,
+    pub photos: Arc<crate::PhotoFiles>,
     /// With the log's floor, if this is a tablet that has let go of history.
     pub stump: Option<(crate::log::End, Stump)>,
     pub signers: Signers,
@@ -54,13 +57,20 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(log: &Arc<crate::log::Log>, options: &crate::Options, keys: Keys, blocks: Arc<Blocks>) -> Arc<Shared> {
+    pub fn new(
+        log: &Arc<crate::log::Log>,
+        options: &crate::Options,
+        keys: Keys,
+        blocks: Arc<Blocks>,
+        photos: Arc<crate::PhotoFiles>,
+    ) -> Arc<Shared> {
         Arc::new(Shared {
             fleet: options.fleet,
             is_tablet: options.is_tablet,
             keys,
             packs: Packs::new(log.clone(), options),
             blocks,
+            photos,
             stump: Stump::of(log).map(|stump| (log.floor(), stump)),
             signers: twinlaw_history::Signers::new(options.signers),
             holding: Mutex::new(options.holding),

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use twinlaw_archive::ItemAt;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{
-    Decree, Enrolment, Formats, Item, Keepers, KeyId, PhotoId, PlanId, Proof, Refusal, Role, Run, Seal, SealId,
-    SealNumber, Tip, Witness, WriterId,
+    Decree, Enrolment, Formats, Item, Keepers, KeyId, PlanId, Proof, Refusal, Role, Run, Seal, SealId, SealNumber, Tip,
+    Witness, WriterId,
 };
 
 /// A witness, with what shows who made it.
@@ -22,9 +22,9 @@ pub struct Witnessed {
 }
 
 /// A pack, and the index of an item in it.
-type Spot = (LogPosition, u32);
+pub(super) type Spot = (LogPosition, u32);
 
-fn spot(row: &Row) -> Spot {
+pub(super) fn spot(row: &Row) -> Spot {
     (row.position(), row.item())
 }
 
@@ -53,11 +53,7 @@ impl Snapshot {
         self.blob_at(Topic::Plan, &id.0, || self.old_plan(id))
     }
 
-    fn photo_at(&self, id: PhotoId) -> Result<Option<Spot>> {
-        self.blob_at(Topic::Photo, &id.0, || self.old_photo(id))
-    }
-
-    fn blob(&self, found: Option<Spot>) -> Result<Option<Bytes>> {
+    pub(super) fn blob(&self, found: Option<Spot>) -> Result<Option<Bytes>> {
         Ok(match found.map(|spot| self.item(spot)).transpose()? {
             Some(Item::Plan(bytes) | Item::Photo(bytes)) => Some(bytes),
             _ => None,
@@ -67,36 +63,6 @@ impl Snapshot {
     /// A plan's encoded bytes.
     pub fn plan(&self, id: PlanId) -> Result<Option<Bytes>> {
         self.blob(self.plan_at(id)?)
-    }
-
-    pub fn photo(&self, id: PhotoId) -> Result<Option<Bytes>> {
-        self.blob(self.photo_at(id)?)
-    }
-
-    pub fn holds_photo(&self, id: PhotoId) -> Lookup {
-        Lookup::of(self.photo_at(id), |found| found.is_some())
-    }
-
-    /// Admission asks only this, or each new photo would cost a fetch. One that is only below the floor is so wanted, and
-    /// logged, again.
-    pub fn logs_photo(&self, id: PhotoId) -> Result<bool> {
-        Ok(!self.rows_of(Topic::Photo, &id.0)?.is_empty())
-    }
-
-    /// The photos that held entries cite, but whose bytes are not held, in ascending order from `first` on.
-    pub fn wanted_photos(&self, first: PhotoId) -> impl Iterator<Item = PhotoId> {
-        let mut last = None;
-        let photos = self.state.wanted_photos.by_photo.range((first, WriterId::default())..).map(|&(photo, _)| photo);
-        photos.filter(move |&photo| last.replace(photo) != Some(photo))
-    }
-
-    /// Those of the wanted photos that one writer's entries cite, in ascending order.
-    pub fn wanted_photos_of(&self, writer: WriterId) -> impl Iterator<Item = PhotoId> {
-        self.state
-            .wanted_photos
-            .by_writer
-            .range((writer, PhotoId([0; 32]))..=(writer, PhotoId([255; 32])))
-            .map(|&(_, photo)| photo)
     }
 
     /// The runs of `writer` that plants have adopted, in log order, each with its proof if it has one.

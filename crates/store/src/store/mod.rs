@@ -27,6 +27,7 @@ pub struct Store {
     pub(crate) temporaries: Arc<Temporaries>,
     manifest: Arc<Manifest>,
     shelf: Shelf,
+    photos: Arc<PhotoFiles>,
     recovery: Recovery,
     /// The losses that were on record, and not heeded, once it had been opened.
     unheeded_losses: u64,
@@ -109,7 +110,8 @@ impl Store {
             }
         };
         state.index.floor = floor.as_ref().map_or(0, |floor| floor.position().0);
-        let shared = Shared::new(&log, &options, Keys { salt }, blocks);
+        let photos = Arc::new(PhotoFiles::open(disk.clone(), temporaries.clone())?);
+        let shared = Shared::new(&log, &options, Keys { salt }, blocks, photos.clone());
         let mut maintainer =
             Maintainer::new(disk.clone(), temporaries.clone(), options.checkpoint_bytes, (state.clone(), writers))?;
         let (start, mut scan) = (state.commit.position, Scan::new(&log, state.commit));
@@ -154,6 +156,7 @@ impl Store {
             options,
             temporaries,
             shelf,
+            photos,
             recovery,
             maintainer,
             committer,
@@ -241,6 +244,10 @@ impl Store {
 
     pub fn shelf(&self) -> &Shelf {
         &self.shelf
+    }
+
+    pub fn photos(&self) -> &PhotoFiles {
+        &self.photos
     }
 
     /// Changes the rules for later admissions.

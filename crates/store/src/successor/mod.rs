@@ -144,7 +144,7 @@ impl Store {
         let options = self.options();
         let layout = Layout { manifest: self.manifest().clone(), file_bytes: options.file_bytes, has_heads: false };
         let (log, _) = Log::open_past_losses(&self.disk, LOG_NAME, Some(layout), false)?;
-        let shared = Shared::new(&log, options, old.keys(), old.shared.blocks.clone());
+        let shared = Shared::new(&log, options, old.keys(), old.shared.blocks.clone(), old.shared.photos.clone());
         let held = Snapshot::new(shared, next.store.snapshot().state().clone(), None);
         let mut scan = Scan::new(&log, held.state().commit);
         if scan.next_batch()?.is_ok() {

@@ -52,6 +52,8 @@ pub(crate) struct PackFacts {
 pub(crate) enum Mention {
     Plan(PlanId),
     Photo(PhotoId),
+    /// A plant has read it back from the archives.
+    ArchivedPhoto(PhotoId),
     Enrolment(Box<Enrolment>),
     Witness(WriterId, SealNumber),
     Keepers(Keepers),
@@ -271,6 +273,10 @@ impl Facts {
             }
             Item::Plan(bytes) => self.mention(index, 0, Mention::Plan(PlanId(Domain::Plan.hash(&bytes)))),
             Item::Photo(bytes) => self.mention(index, 0, Mention::Photo(PhotoId(Domain::Photo.hash(&bytes)))),
+            Item::ArchivedPhotos(photos) => {
+                self.schema = self.schema.max(twinlaw_history::Formats::FINALISED.schema());
+                photos.into_iter().for_each(|photo| self.mention(index, 0, Mention::ArchivedPhoto(photo)));
+            }
             Item::Enrolment(enrolment) => self.mention(index, 1024, Mention::Enrolment(enrolment.into())),
             Item::Witness(Witness::Suffix { writer, tip, .. }) => {
                 self.mention(index, 0, Mention::Witness(writer, tip.number))

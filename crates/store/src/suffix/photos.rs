@@ -21,6 +21,12 @@ impl Verified {
         self.photos().1
     }
 
+    /// Those that a plant says it has read back from the archives.
+    pub fn archived_photos(&self) -> impl Iterator<Item = PhotoId> {
+        let mentions = self.facts().packs.iter().flat_map(|pack| &pack.mentions);
+        mentions.filter_map(|(_, it)| if let Mention::ArchivedPhoto(photo) = it { Some(*photo) } else { None })
+    }
+
     fn photos(&self) -> (BTreeSet<PhotoId>, BTreeSet<PhotoId>) {
         let (mut cited, mut brought) = (BTreeSet::new(), BTreeSet::new());
         for (_, mention) in self.facts().packs.iter().flat_map(|pack| &pack.mentions) {

@@ -130,6 +130,18 @@ impl Spool {
         }
     }
 
+    /// All of its bytes. Those that are in memory are not copied.
+    pub fn into_bytes(self) -> Result<Bytes> {
+        let len = self.len() as usize;
+        Arc::new(self).share(0, len)
+    }
+
+    /// As [`Spool::packs`], but bytes that are in memory are not copied.
+    pub fn into_packs(self) -> impl Iterator<Item = Result<Bytes>> {
+        let (spans, spool) = (Vec::from_iter(self.spans_from(0)), Arc::new(self));
+        spans.into_iter().map(move |span| span.and_then(|(offset, len)| spool.share(offset, len)))
+    }
+
     /// Each pack's bytes. It ends after the first error, which is a refusal if the stream is not whole packs.
     pub fn packs(&self) -> impl Iterator<Item = Result<Bytes>> + '_ {
         self.spans_from(0).map(|span| span.and_then(|(offset, len)| self.read(offset, len)))

@@ -221,7 +221,18 @@ struct Photo {
 /// The type that a patch claims for its attachment is the user's text, so it never becomes a header.
 async fn photo(State(api): State<Api>, Query(Photo { id }): Query<Photo>) -> Answer<impl IntoResponse> {
     let attempt = || api.reads.read(move |runtime| Ok(runtime.replica().photo(id)?));
-    let bytes = match attempt().await {
+    if let Some(bytes) = api.reads.read(move |runtime| Ok(runtime.replica().stored_photo(id)?)).await? {
+        return Ok(typed("application/octet-stream", bytes));
+    }
+    let (reply, found) = work::reply();
+    api.runtime.find_photo(id, reply);
+    let outcome = match found.await {
+        Ok(Some(bytes)) => Ok(bytes),
+        Ok(None) => attempt().await,
+        // An era may have the photo, and its block may be cached.
+        Err(why) => attempt().await.map_err(|_| why),
+    };
+    let bytes = match outcome {
         // A tablet gets other writers' photos only on demand.
         Err(Problem(error)) if error.kind() == Code::NoSuchPhoto => {
             // A plant that is catching up may have yet to get back one that it had.
@@ -254,5 +265,5 @@ async fn held_photos(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> An
     if ids.len() > limits::PHOTO_IDS {
         return Err(Problem::new(Code::TooLarge, format!("ask for at most {} photos", limits::PHOTO_IDS)));
     }
-    api.reads.run(move |runtime| Ok(Json(serde_json::json!({ "held": runtime.replica().held_photos(ids)? })))).await
+    api.reads.run(move |runtime| Ok(Json(serde_json::json!(runtime.replica().held_photos(ids)?)))).await
 }

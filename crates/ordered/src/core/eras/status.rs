@@ -67,10 +67,14 @@ impl PlantCore {
             mended_copies: eras.archive.mended_copies(),
             reused_keys: eras.report.reused_keys.clone(),
             lacks: self.why_it_lacks(eras),
-            stalled: [doubt, self.exchange.why_fetches_stall(), self.why_eras_stall(eras)]
-                .into_iter()
-                .flatten()
-                .reduce(|a, b| format!("{a}. Also, {b}")),
+            stalled: [
+                doubt,
+                self.exchange.why_fetches_stall(),
+                self.why_eras_stall(eras).or_else(|| self.exchange.why_photos_are_unarchived()),
+            ]
+            .into_iter()
+            .flatten()
+            .reduce(|a, b| format!("{a}. Also, {b}")),
         })
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Site, WriterId};
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Clone)]
 pub(super) struct SiteMap {
     names: BTreeMap<WriterId, String>,
     /// Each plant, with the least of its group.

@@ -161,7 +161,8 @@ impl PlantCore {
             sites.are_several = sites.map.has_several() || disputed.iter().any(|(_, is_linked)| !is_linked);
             let no_mates = peers.into_iter().filter(|id| !sites.map.are_together(me, *id));
             let (apart, unplaced) = no_mates.partition(|id| sites.map.are_apart(me, *id));
-            self.exchange.set_plants_elsewhere(apart, unplaced);
+            let map = sites.map.clone();
+            self.exchange.set_plants_elsewhere(apart, unplaced, Box::new(move |a, b| map.are_apart(a, b)));
             (sites.mapped, sites.disputed) = (latest, disputed);
         }
     }

@@ -137,7 +137,7 @@ fn check_log(
 
 impl Replica {
     /// Checks each hash, signature and cause in the log, that the index agrees with it, and each receipt by the
-    /// ordered law. Of the shelf and the journal it checks that they can be read. History that arrives meanwhile is left out.
+    /// ordered law. Of the shelf, the journal and the photos' files it checks that they can be read. History that arrives meanwhile is left out.
     ///
     /// Under a floor it checks the log, and reads from the archive only the lanes that the log's receipts rest on.
     pub fn verify(&self, progress: &mut dyn FnMut(VerifyProgress)) -> Result<Verification> {
@@ -184,6 +184,11 @@ impl Replica {
             tracing::warn!(%error, "the parity of the log is not whole");
         }
         self.catalogue.lock().check();
+        for id in self.store.photos().ids() {
+            if self.store.photos().get(id)?.is_none() && !self.store.snapshot().is_photo_archived(id) {
+                report.fault(format_args!("the file of photo {id} is damaged or gone"));
+            }
+        }
         for shelved in self.store.shelf().list() {
             report.unless_fault("the shelf", self.store.shelf().check(shelved.id).map_err(Into::into))?;
         }
