@@ -50,7 +50,17 @@ impl Error {
         }
     }
 
-    /// None in place of such an error.
+    /// Whether a place has answered that nothing has the name.
+    pub fn is_absence(&self) -> bool {
+        matches!(self, Error::Place { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
+    }
+
+    /// Whether a place never does what it was asked to.
+    pub fn is_unsupported(&self) -> bool {
+        matches!(self, Error::Place { cause, .. } if cause.kind() == io::ErrorKind::Unsupported)
+    }
+
+    /// None in place of [a bad copy](Error::is_bad_copy).
     pub fn unless_lost<T>(found: Result<T>) -> Result<Option<T>> {
         match found {
             Err(error) if error.is_bad_copy() => Ok(None),

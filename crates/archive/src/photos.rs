@@ -1,10 +1,10 @@
 //! Photos that lie in the places by themselves, outside every era.
 
 use crate::place::Watched;
-use crate::{Archive, Error, Result};
+use crate::{Archive, Error, Manifest, Result};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::{Domain, FleetId, Hash, PhotoId};
+use twinlaw_history::{Domain, FleetId, Formats, Hash, Item, Pack, PhotoId, Role};
 
 fn name_of(id: PhotoId) -> String {
     format!("photos/{id:.2}/{id}")
@@ -104,6 +104,24 @@ impl Archive {
         }
         let secured = photos.iter().zip(copies).filter(|(_, copies)| *copies >= copies_min.max(1));
         SecuredPhotos { secured: secured.map(|(id, _)| *id).collect(), failure }
+    }
+
+    /// The photos that an era says are archived.
+    pub fn photos_of(&self, era: &Manifest) -> Result<BTreeSet<PhotoId>> {
+        let (standing, mut photos) = (era.standing(), BTreeSet::new());
+        if !Formats::allowed_by(&standing.decrees).is_finalised() {
+            return Ok(photos);
+        }
+        let plants = standing.enrolments.iter().filter(|it| it.role() == Role::Plant);
+        let plants = BTreeSet::from_iter(plants.map(|it| it.id()));
+        for pack in self.volume(era) {
+            let pack = Pack::parse(pack?, era.fleet())?;
+            if pack.seal().is_some_and(|seal| plants.contains(&seal.writer)) {
+                let listed = |item| if let Item::ArchivedPhotos(listed) = item { listed } else { Vec::new() };
+                photos.extend(pack.items()?.into_iter().flat_map(listed));
+            }
+        }
+        Ok(photos)
     }
 
     /// Why each place that has no sound copy of a photo has none.

@@ -206,7 +206,14 @@ impl Slice {
         let of_rivals = problems_of_rivals(&archived, &numbers, |era| archived.verify_rival(era));
         let is_whole = numbers == (1..=archived.latest().era());
         let strays = if is_whole { problems_of_strays(&archived) } else { Vec::new() };
-        let problems = [archived.verify_places(), archived.verify_lines(), strays, found.concat(), of_rivals].concat();
+        let has_latest = numbers.contains(&archived.latest().era());
+        let (of_photos, absent) = if has_latest { archived.verify_latest_photos() } else { Default::default() };
+        if absent > 0 {
+            let photos = output::counted(absent as u64, "cited photo is", "cited photos are");
+            output::tell(&format!("{photos} in no archive yet, and only at plants or tablets"));
+        }
+        let problems =
+            [archived.verify_places(), archived.verify_lines(), strays, of_photos, found.concat(), of_rivals].concat();
         self.conclude(&numbers, json!({}), describe_latest(&archived), problems)
     }
 
@@ -216,14 +223,12 @@ impl Slice {
         archived.accepts_loss = accepts_loss;
         let advice = if accepts_loss { "" } else { ". If no other archive has one, run this again with --accept-loss" };
         let mend = |era: &Manifest| {
-            let secured = archived.mend(era)?;
-            copied.fetch_add(secured.mended, Relaxed);
-            lost.fetch_add(secured.lost.len() as u64, Relaxed);
-            Ok(secured
-                .lost
-                .iter()
-                .map(|it| format!("no archive here has a sound copy of object {it}{advice}"))
-                .collect())
+            let (secured, photos) = (archived.mend(era)?, archived.mend_photos(era)?);
+            copied.fetch_add(secured.mended + photos.copied, Relaxed);
+            lost.fetch_add((secured.lost.len() + photos.lost.len()) as u64, Relaxed);
+            let objects = secured.lost.iter().map(|it| format!("object {it}"));
+            let names = objects.chain(photos.lost.iter().map(|it| format!("photo {it}")));
+            Ok(names.map(|name| format!("no archive here has a sound copy of {name}{advice}")).collect())
         };
         let found = each(&numbers, "mending eras", COPIERS, |number| match archived.is_manifest_lost(number) {
             true => {
@@ -240,7 +245,13 @@ impl Slice {
             }
             false => problems_of_rivals(&archived, &numbers, mend),
         });
-        let copied = copied.into_inner();
+        let mut copied = copied.into_inner();
+        if problems.is_empty() && numbers == (1..=archived.latest().era()) {
+            copied += archived.mend_latest_photos().unwrap_or_else(|error| {
+                problems.push(error.to_string());
+                0
+            });
+        }
         let lost_lists = unlisted.len() + usize::from(are_rivals_unlisted);
         let accepted = if accepts_loss { lost.into_inner() as usize + lost_lists } else { 0 };
         let has_unlisted = lost_lists > 0 || archived.why_last_eras_are_unlisted().is_some();

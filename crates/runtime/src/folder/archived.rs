@@ -1,5 +1,6 @@
 //! Reading, checking and mending an archive with no node running.
 
+mod photos;
 mod strays;
 
 pub use strays::StrayLine;
@@ -259,7 +260,7 @@ impl Archived {
         problems.chain(self.loss()).collect()
     }
 
-    /// What is wrong with an era. Each place must have each of its objects, and writing the era again from its packs,
+    /// What is wrong with an era. Each place must have each of its objects and photos, and writing the era again from its packs,
     /// with every signature checked, must give those very objects.
     pub fn verify(&self, era: &Manifest) -> Result<Vec<String>> {
         let mut problems = Vec::from_iter(self.archive.faults(era).map(|fault| fault.to_string()));
@@ -269,6 +270,7 @@ impl Archived {
                 Err(error) => Some(error.to_string()),
             });
         }
+        problems.extend(self.verify_photos(era));
         let previous = era.previous().map(|id| self.archive.manifest(id)).transpose().map_err(failed)?;
         let (_folder, scratch) = scratch()?;
         let again = NewEra {
@@ -328,6 +330,7 @@ impl Archived {
             // Earlier releases left no certificate that leads to a rival line, on which a plant or a backup may rest.
             if survey()?.latest().is_none() {
                 archive.copy_listed(index)?;
+                self.mend_unsaid_photos()?;
             }
             for certificate in &tips {
                 let tip = &archive.manifest(certificate.era.manifest)?;

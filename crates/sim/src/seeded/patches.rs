@@ -10,6 +10,8 @@ use serde_json::{Value, json};
 use twinlaw_history::{Domain, EntryId, PhotoId};
 use twinlaw_runtime::Code;
 
+pub(super) const PHOTOGRAPH: super::shape::Action = ("photograph", Run::photograph);
+
 /// One call, kept so that it can be made again with the same key.
 #[derive(Clone)]
 pub(super) struct Batch {
@@ -55,6 +57,25 @@ impl Run {
         (0..notes).map(|_| json!({"kind": "note", "part": part, "text": self.noise(4_000).1})).collect()
     }
 
+    fn note_with_photo(&mut self, part: &str, size_bytes: usize, photos: &mut Vec<PhotoId>) -> Value {
+        let (bytes, base64) = self.noise(size_bytes);
+        photos.push(PhotoId(Domain::Photo.hash(&bytes)));
+        let attachment = json!({"name": "view.jpg", "type": "image/jpeg", "base64": base64});
+        json!({"kind": "note", "part": part, "text": "see the photo", "attachment": attachment})
+    }
+
+    /// A tablet takes a few photos, and mostly syncs at once.
+    fn photograph(&mut self) -> Option<()> {
+        let (tablet, plant) = (self.awake(self.tablets.clone())?, self.pick(&self.plants.clone())?);
+        let (part, mut photos) = (self.draw_part(), Vec::new());
+        let patches = (0..self.rng.usize(1..4)).map(|_| self.note_with_photo(&part, 3_000, &mut photos)).collect();
+        self.record_new(tablet, patches, photos);
+        if !self.one_in(4) && self.world.is_running(tablet) {
+            self.sync(tablet, plant);
+        }
+        Some(())
+    }
+
     fn draw_patch(&mut self, tablet: NodeId, photos: &mut Vec<PhotoId>) -> Value {
         let (part, tag) = (self.draw_part(), format!("t{}", self.rng.u8(..2)));
         match self.rng.u8(..16) {
@@ -64,10 +85,7 @@ impl Run {
             2..6 => return json!({"kind": "count", "part": part, "counter": tag, "delta": self.rng.i32(-5..100)}),
             6 => {
                 let size_bytes = if self.one_in(4) { 20_000 } else { self.rng.usize(1..3) };
-                let (bytes, base64) = self.noise(size_bytes);
-                photos.push(PhotoId(Domain::Photo.hash(&bytes)));
-                let attachment = json!({"name": "view.jpg", "type": "image/jpeg", "base64": base64});
-                return json!({"kind": "note", "part": part, "text": "see the photo", "attachment": attachment});
+                return self.note_with_photo(&part, size_bytes, photos);
             }
             7 => {
                 let saved = self.check.saved_at(tablet).iter().flat_map(|saved| &saved.patches);

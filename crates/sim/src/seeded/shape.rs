@@ -59,13 +59,16 @@ impl Shape {
         let themed =
             faults::ACTIONS.iter().chain(faults::LOSSES).filter(|it| theme.is_some_and(|theme| theme.has(it.0)));
         themed.for_each(|action| deck.extend(std::iter::repeat_n(*action, among(rng, &[4, 8, 16]))));
-        let has_eras = theme == Some(Theme::Eras);
+        let has_eras = matches!(theme, Some(Theme::Eras | Theme::Photos));
         for action in super::eras::FAULTS.iter().filter(|_| has_eras) {
             deck.extend(std::iter::repeat_n(*action, among(rng, &[0, 0, 3, 8])));
         }
-        let has_budgets = theme == Some(Theme::Budgets);
+        let has_budgets = theme == Some(Theme::Budgets) || (theme == Some(Theme::Photos) && rng.bool());
         for action in super::budgets::WORK.iter().filter(|_| has_budgets) {
             deck.extend(std::iter::repeat_n(*action, deck.len() / among(rng, &[6, 16])));
+        }
+        if theme == Some(Theme::Photos) {
+            deck.extend(std::iter::repeat_n(super::patches::PHOTOGRAPH, deck.len() / 4));
         }
         if theme == Some(Theme::Beats) {
             deck.extend(std::iter::repeat_n(super::beats::FAULT, deck.len() / 16));
@@ -144,7 +147,7 @@ impl Run {
         self.tablets.clone().into_iter().for_each(|tablet| self.draw_peers(tablet));
         self.world.nodes().for_each(|node| self.start(node));
         self.tablets.clone().into_iter().for_each(|tablet| self.draw_work_list(tablet, true));
-        if self.one_in(3) {
+        if self.one_in(3) || (self.shape.theme == Some(Theme::Photos) && !self.one_in(4)) {
             self.finalise_from_the_start();
         }
         self.look_at_all();

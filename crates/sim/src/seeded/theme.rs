@@ -19,6 +19,8 @@ pub enum Theme {
     Eras,
     /// Tablets with tiny disk budgets, whose lists keep changing.
     Budgets,
+    /// Finalised fleets with faulty archives and many photos, which lose disks and sites. Half have tablets with tiny budgets.
+    Photos,
     /// Large fleets whose sites keep a beat through splits, so that questions and echoes go by letter.
     Beats,
     /// Plants that join, return, or are retired, revoked, replaced or wiped, over slow links. Its only work is holds and releases.
@@ -46,6 +48,7 @@ impl Theme {
             Theme::Links => &["partition", "one-way cut", "dropped connections", "pause", "release behind a split"],
             Theme::Sites => &["site cut off", "site without power", "site destroyed", "rollback beside a keeper"],
             Theme::Eras => &["wipe", "restore", "partition", "power loss in a job"],
+            Theme::Photos => &["wipe", "restore", "partition", "site cut off", "site destroyed", "power loss in a job"],
             Theme::Budgets => &["site cut off", "full disk", "failing writes", "power loss in a job"],
             Theme::Beats => &["one-way cut", "dropped connections", "pause"],
             Theme::Leaving => &["a node leaves", "lost cause", "lost lane"],

@@ -3,7 +3,7 @@
 mod between_tablets;
 mod carriers;
 mod files;
-mod photos;
+pub mod photos;
 mod resuming;
 mod revoked;
 

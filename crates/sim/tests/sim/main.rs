@@ -26,6 +26,7 @@ mod lines;
 mod lost_sides;
 mod overlapping;
 mod overload;
+mod photos;
 mod reach;
 mod recalls;
 mod referrals;

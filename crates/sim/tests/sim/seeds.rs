@@ -64,6 +64,18 @@ fn the_first_seeds_with_eras_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_photos_kept_apart_keep_every_promise() {
+    let mut tally = Tally::default();
+    for seed in 0..20 {
+        println!("seed {seed}");
+        tally.merge(&twinlaw_sim::run(seed, Some(twinlaw_sim::Theme::Photos)).tally);
+    }
+    for wanted in ["photos: let go by a plant", "photos: read at the end"] {
+        assert!(tally.count(wanted) > 0, "no seed had {wanted}");
+    }
+}
+
+#[test]
 fn the_first_seeds_with_budgets_keep_every_promise() {
     let mut tally = Tally::default();
     for seed in 0..30 {

@@ -17,7 +17,7 @@ fn packs(mut file: &[u8]) -> Vec<&[u8]> {
     std::iter::from_fn(next).collect()
 }
 
-fn without_photos(file: &[u8]) -> Vec<u8> {
+pub fn without_photos(file: &[u8]) -> Vec<u8> {
     packs(file).into_iter().filter(|pack| pack.len() < 100_000).flatten().copied().collect()
 }
 
