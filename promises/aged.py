@@ -26,8 +26,10 @@ def photo(part: str, rng: random.Random, size: int) -> Json:
 def ballast(fleet: Fleet, rng: random.Random) -> None:
     """A megabyte a second, so that a plant's log holds about 10 s of history."""
     for n in itertools.takewhile(lambda _: not fleet.stopping.wait(0.7), itertools.count()):
-        photos = [photo(f"ballast/{n}", rng, 400_000) for _ in range(2)]
-        clients.record(fleet, fleet.bulk, rng, f"ballast.{n}", 0, photos)
+        # Only the text takes room in the log of a finalised plant.
+        texts = [base64.b64encode(rng.randbytes(400_000)).decode() for _ in range(2)]
+        notes = [photo(f"ballast/{n}", rng, 20_000) | {"text": text} for text in texts]
+        clients.record(fleet, fleet.bulk, rng, f"ballast.{n}", 0, notes)
         fleet.bulk.sync(rng.choice(fleet.plants), 2)
 
 

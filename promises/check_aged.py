@@ -60,7 +60,7 @@ def archives(judge: Judge) -> None:
 
 
 def archived(judge: Judge) -> None:
-    """An export from an archive has all that had spread before more photos came than a plant's budget holds."""
+    """An export from an archive has all that had spread before more ballast came than a plant's budget holds."""
     ballast = [it for it in judge.record.answered("record") if it["name"].startswith("ballast.")]
     dropped = max((it["t0"] for it in ballast[:-BALLASTS_IN_A_BUDGET]), default=0)
     for export in judge.record.of("archived"):

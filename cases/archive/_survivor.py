@@ -8,7 +8,7 @@ from _rot import exports, folders
 from _shares import naming
 
 import twin
-from entries import photo
+from entries import ballast
 from splits import Net
 from twin import Fleet, Node
 
@@ -27,7 +27,7 @@ class FourPlants:
         self.make_an_era("BEFORE")
 
     def make_an_era(self, part: str) -> None:
-        self.tablet.record([photo(part, 1 << 20)[0]])
+        self.tablet.record(ballast(part, 1 << 20))
         self.tablet.sync(self.signers[0])
         for share in self.shares:
             twin.until(partial(exports, self.tablet, share, part), "an era is made", 120)

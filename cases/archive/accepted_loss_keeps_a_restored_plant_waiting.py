@@ -9,7 +9,7 @@ from _rot import archive, flip, folders, four_eras, make_an_era, volumes
 from _shares import CONTROL, archiving
 
 import twin
-from entries import photo
+from entries import ballast
 from outcome import verdict, within
 
 with twin.fleet() as fleet:
@@ -18,7 +18,7 @@ with twin.fleet() as fleet:
     twin.cli("backup", "--data", plant.data, "--output", fleet.root / "backup")
     plant.start(options=archiving(old, lost))
     for number in range(50):
-        tablet.record([photo(f"X-{number}", 900_000)[0]])
+        tablet.record(ballast(f"X-{number}", 900_000))
         tablet.sync(plant)
     make_an_era(plant, tablet, [old, lost], "LAST")
     plant.kill()

@@ -9,7 +9,7 @@ import shutil
 from _shares import CONTROL, archiving, naming
 
 import twin
-from entries import hold, photo, revise
+from entries import ballast, hold, revise
 from nodes import status_of, wipe
 from outcome import verdict
 
@@ -20,7 +20,7 @@ with twin.fleet() as fleet:
     plant, tablet = fleet.enrol("plant").start(options=archiving(west, east)), fleet.tablet()
 
     def make_an_era(part: str) -> None:
-        tablet.record([photo(part, 1 << 20)[0]])
+        tablet.record(ballast(part, 1 << 20))
         tablet.sync(plant)
         words = ["archive", "export", *naming(west), "--data", plant.data, "--output", fleet.root / part, part]
         twin.until(lambda: twin.cli(*words, check=False).returncode == 0, f"the folder gives {part}", 120)

@@ -9,7 +9,7 @@ import json
 import os
 
 import twin
-from entries import hold, photo, release, revise
+from entries import ballast, hold, release, revise
 from outcome import attempt, finish, given, said, within
 
 KEY = "erp-4711"
@@ -29,7 +29,7 @@ with twin.fleet() as fleet:
     end = plant.status()["log_bytes"]
     while not os.environ.get("CONTROL") and not within(0.5, lambda: plant.status()["archive"]["floor_bytes"] >= end):
         given((number := next(fillers)) < 200, "nothing is dropped")
-        tablet.record([photo(f"filler-{number}", 1 << 20)[0]])
+        tablet.record(ballast(f"filler-{number}", 1 << 20))
         tablet.sync(plant)
     plant.kill()
     plant.start(options=options)

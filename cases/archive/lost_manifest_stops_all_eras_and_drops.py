@@ -10,7 +10,7 @@ from _rot import archive, flip, folders, four_eras, manifests, volumes
 from _shares import CONTROL, archiving
 
 import twin
-from entries import photo
+from entries import ballast
 from outcome import verdict, within
 
 with twin.fleet() as fleet:
@@ -20,7 +20,7 @@ with twin.fleet() as fleet:
     archive("mend", fleet_id, [old, new], "--accept-loss")
     plant.start(options=archiving(old, new))
     for number in range(60):
-        tablet.record([photo(f"X-{number}", 900_000)[0]])
+        tablet.record(ballast(f"X-{number}", 900_000))
         tablet.sync(plant)
     drops = within(45, lambda: plant.status()["archive"]["store_bytes"] < 32 << 20)
     state = plant.status()["archive"]

@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 import twin
-from entries import photo, release, revise
+from entries import ballast, release, revise
 from nodes import status_of
 from outcome import given, said, verdict, within
 from splits import CONTROL, Net, fleet
@@ -31,7 +31,7 @@ with fleet() as made:
         return twin.cli(*words, check=False).returncode == 0
 
     def make_an_era(part: str, *shares: Path) -> None:
-        tablet.record([photo(part, 1 << 20)[0]])
+        tablet.record(ballast(part, 1 << 20))
         tablet.sync(lost[0])
         for share in shares:
             twin.until(partial(gives, share, part), "an era is made", 120)

@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 import twin
-from entries import photo, release, require
+from entries import ballast, release, require
 from nodes import status_of, wipe
 from outcome import given, said, verdict, within
 
@@ -25,7 +25,7 @@ with twin.fleet() as fleet:
         return twin.cli(*words, check=False).returncode == 0
 
     def make_an_era(part: str, *shares: Path) -> None:
-        filler.record([photo(part, 1 << 20)[0]])
+        filler.record(ballast(part, 1 << 20))
         filler.sync(plant)
         for share in shares:
             twin.until(partial(gives, share, part), "an era is made", 120)

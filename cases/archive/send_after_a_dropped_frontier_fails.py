@@ -7,7 +7,7 @@ from _rot import folders, make_an_era
 from _shares import CONTROL, archiving
 
 import twin
-from entries import hold, photo
+from entries import ballast, hold
 from outcome import verdict
 
 with twin.fleet() as fleet:
@@ -21,7 +21,7 @@ with twin.fleet() as fleet:
             twin.cli("receive", "--data", far.data, file)
     if not CONTROL:
         for number in range(40):
-            tablet.record([photo(f"X-{number}", 900_000)[0]])
+            tablet.record(ballast(f"X-{number}", 900_000))
             tablet.sync(plant)
         twin.until(lambda: plant.status()["archive"]["floor_era"] > 6, "the plant drops those eras")
     twin.cli("frontier", "--data", far.data, "--output", frontier)

@@ -10,7 +10,7 @@ from _disk import CONTROL, stop
 from _small import fill, small_node
 
 import twin
-from entries import photo
+from entries import ballast
 from outcome import verdict, within
 
 with twin.fleet() as fleet, small_node(fleet, "plant", "400m") as plant:
@@ -23,7 +23,7 @@ with twin.fleet() as fleet, small_node(fleet, "plant", "400m") as plant:
 
     def deliver(megabytes: int) -> None:
         for _ in range(megabytes):
-            tablet.record([photo(os.urandom(4).hex(), 1 << 20)[0]])
+            tablet.record(ballast(os.urandom(4).hex(), 1 << 20))
             tablet.sync(plant)
 
     deliver(40)

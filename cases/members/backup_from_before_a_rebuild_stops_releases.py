@@ -11,7 +11,7 @@ import os
 import shutil
 
 import twin
-from entries import photo, release, revise
+from entries import ballast, release, revise
 from nodes import wipe
 from outcome import attempt, given, said, verdict, within
 
@@ -38,7 +38,7 @@ with twin.fleet() as fleet:
     all_release("FIRST")
     twin.cli("backup", "--data", restored.data, "--output", backup)
     tablet = fleet.tablet()
-    tablet.record([photo("Q", 700_000)[0]])
+    tablet.record(ballast("Q", 700_000))
     tablet.sync(restored)
     words = ["archive", "export", *naming, "--data", tablet.data, "--output", fleet.root / "Q", "Q"]
     twin.until(lambda: twin.cli(*words, check=False).returncode == 0, "an era is made", 120)

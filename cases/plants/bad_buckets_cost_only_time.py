@@ -9,14 +9,14 @@ import json
 
 import twin
 from buckets import Buckets, Trouble
-from entries import hold, photo, release, revise
+from entries import ballast, hold, release, revise
 from outcome import attempt, verdict
 from twin import Json, Node, need, until
 
 TROUBLES: tuple[Trouble, ...] = ("hanging", "failing", "lying", "forgetting")
 
 with twin.fleet() as fleet:
-    buckets, photos = Buckets(fleet.root), itertools.count()
+    buckets, numbers = Buckets(fleet.root), itertools.count()
     options = ["--archive", "s3://near", "--archive", "s3://far", "--disk-budget", "32MiB"]
     plants = a, b = [fleet.enrol("plant") for _ in range(2)]
 
@@ -39,9 +39,9 @@ with twin.fleet() as fleet:
         # Only the name sets can say that.
         need(all(attempt(lambda: it.reading("none"))["http"] == 404 for it in plants), "an unknown part is known")
 
-    def add_photos(count: int) -> None:
+    def add_ballast(count: int) -> None:
         for _ in range(count):
-            tablet.record([photo(f"photo-{next(photos)}", 1 << 20)[0]])
+            tablet.record(ballast(f"ballast-{next(numbers)}", 1 << 20))
             tablet.sync(a)
 
     restart_with_no_cache()
@@ -49,10 +49,10 @@ with twin.fleet() as fleet:
     for part in TROUBLES:
         a.order(revise(part), release(part))
         # So that no two share a page.
-        add_photos(1)
+        add_ballast(1)
         until(lambda: archive(a)["unarchived_bytes"] < 1 << 19, "an era is made", 120)
     before, end = {part: ids(part) for part in TROUBLES}, a.status()["log_bytes"]
-    add_photos(20)
+    add_ballast(20)
     until(lambda: all(archive(it)["floor_bytes"] >= end for it in plants), "the old parts are dropped", 180)
     until(lambda: all(archive(it)["store_bytes"] <= 16 << 20 for it in plants), "the plants end dropping", 180)
     buckets.round_trip_s["far"] = 0.05
@@ -79,6 +79,6 @@ with twin.fleet() as fleet:
 
     buckets.trouble, era = {"near": "hanging"}, archive(a)["era"]
     for more in (1, 2):
-        add_photos(2)
+        add_ballast(2)
         until(lambda: archive(a)["era"] >= era + more, "eras go on beside a hung bucket", 120)
 verdict(True, "bad buckets cost only time")

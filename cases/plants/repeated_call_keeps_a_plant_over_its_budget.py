@@ -1,7 +1,7 @@
 """One repeated call keeps a plant over its disk budget, with `archive_stalled`, though all its history is archived.
 
 Three plants take a keyed call while a fourth is away. The tablet loses its store, is sent the call again, and delivers it to
-the fourth, which works alone and then takes 45 MB of photos. The plants meet, and eras take everything. The fourth has the two
+the fourth, which works alone and then takes 45 MB of notes. The plants meet, and eras take everything. The fourth has the two
 copies in the other order than the era, so its floor must pass both at once. The later one is in its open log file, which
 closes only when more history comes.
 
@@ -16,7 +16,7 @@ import json
 import os
 
 import twin
-from entries import photo
+from entries import ballast
 from nodes import wipe
 from outcome import given, verdict, within
 from twin import Json, Node
@@ -66,12 +66,12 @@ with twin.fleet() as fleet:
     if not CONTROL:
         record(fourth)
     for number in range(45):
-        camera.record([photo(f"S-{number}", 1_000_000)[0]])
+        camera.record(ballast(f"S-{number}", 1_000_000))
         camera.sync(fourth)
     start(three)
     twin.converge(plants)
     is_archived = within(90, lambda: archive(three[0])["floor_era"] and archive(fourth)["unarchived_bytes"] < 1 << 20)
-    given(is_archived, f"the photos were not archived: {archive(fourth)}")
+    given(is_archived, f"the notes were not archived: {archive(fourth)}")
 
     is_right, last = within(30, lambda: is_sound(fourth)), archive(fourth)
     verdict(is_right, f"the plant has {last['store_bytes'] >> 20} MiB of 32, and stalled is {last['stalled']!r}")

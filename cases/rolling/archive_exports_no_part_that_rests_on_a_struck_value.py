@@ -12,7 +12,7 @@ import os
 from _rolling import OLD
 
 import twin
-from entries import photo, release
+from entries import ballast, release
 from outcome import given, verdict
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -32,7 +32,7 @@ with contextlib.ExitStack() as stack:
             first = next(it["id"] for it in plant.trail("P") if it["kind"] == "measure")
             plant.order({"kind": "void", "part": "P", "measurements": [first], "text": "bad setup"})
         given(plant.order(twin.plan("P"), release("P"))["verdict"] == "accepted", "P is not released")
-        tablet.record([photo("FILLER", 1 << 20)[0]])
+        tablet.record(ballast("FILLER", 1 << 20))
         tablet.sync(plant)
 
     def exports(part: str, *options: str) -> bool:

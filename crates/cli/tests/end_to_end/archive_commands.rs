@@ -1,7 +1,6 @@
 //! `twinlaw archive`, on what a real plant has archived.
 
 use crate::harness::{Node, PATIENCE, Site, converge, eventually, hold, measure, revise};
-use base64::Engine;
 use serde_json::{Value, json};
 use std::sync::Arc;
 use twinlaw_archive::{Archive, Place};
@@ -37,12 +36,8 @@ fn open(site: &Site, name: &str) -> Arc<dyn Place> {
 }
 
 /// It is more than an era's worth.
-fn add_photo(tablet: &Node, plant: &Node, seed: u64) {
-    let mut photo = vec![0; 1 << 20];
-    fastrand::Rng::with_seed(seed).fill(&mut photo);
-    let base64 = base64::engine::general_purpose::STANDARD.encode(photo);
-    let attachment = json!({"name": "a.png", "type": "image/png", "base64": base64});
-    tablet.record(&[json!({"kind": "note", "part": "SN-2", "text": "", "attachment": attachment})]);
+fn add_ballast(tablet: &Node, plant: &Node, seed: u64) {
+    tablet.record(&crate::archiving::ballast("SN-2", seed));
     tablet.sync(plant).json();
 }
 
@@ -115,7 +110,7 @@ fn an_archive_is_listed_verified_mended_and_exported_from_with_no_node(new_place
     lyon.accept("hold", hold("SN-1", "H-1"));
     bay.record(&[measure("SN-1", "bore", "10.2")]);
     for era in 1..=3 {
-        add_photo(&bay, &lyon, era);
+        add_ballast(&bay, &lyon, era);
         eventually("the era is attested", || (lyon.status()["archive"]["era"].as_u64() >= Some(era)).then_some(()));
     }
     let reading = site.run("read --data lyon SN-1 --json").ok();
@@ -170,7 +165,7 @@ fn a_fleet_that_has_lost_every_plant_and_one_archive_is_rebuilt_from_the_other(n
         })
     };
     // However few and large the eras are, that is too much for a new plant to fetch from a peer.
-    (0..28).for_each(|seed| add_photo(&bay, &lyon, seed));
+    (0..28).for_each(|seed| add_ballast(&bay, &lyon, seed));
     let (era, run) = (archived(&lyon), |words: String| site.run(&format!("archive {words} --fleet {}", site.fleet_id)));
     let listed = || serde_json::from_str::<Value>(&run(format!("list {kept} --json")).stdout).ok();
     eventually("the last era had a certificate", || (listed()?["latest"].as_u64() >= era).then_some(()));
@@ -194,7 +189,7 @@ fn a_fleet_that_has_lost_every_plant_and_one_archive_is_rebuilt_from_the_other(n
         (std::time::Instant::now(), Basis::from_iter([Position { height: Height(99), id: Default::default() }]));
     brno.get(&format!("/v1/reading?part=SN-1&basis={unheld}&wait_ms=1000")).is_problem(409, "basis-not-held", &[]);
     assert!(began.elapsed().as_millis() >= 1_000, "a cold lane does not end a wait");
-    add_photo(&site.tablet("dock", &[]), &turin, 28);
+    add_ballast(&site.tablet("dock", &[]), &turin, 28);
     converge(&[&graz, &brno, &turin]);
     for plant in [&graz, &brno, &turin] {
         assert_eq!(plant.reading("SN-1"), reading);
@@ -215,7 +210,7 @@ fn a_place_passes_only_if_it_gives_the_latest_era_by_itself(new_places: NewPlace
         let lyon = site.serve("lyon", &format!("{places} --disk-budget 32MiB --start-alone"));
         for seed in seeds {
             let before = first.get("eras/latest").ok();
-            add_photo(&bay, &lyon, seed);
+            add_ballast(&bay, &lyon, seed);
             eventually("an era was published", || {
                 first.get("eras/latest").ok().filter(|it| Some(it) != before.as_ref())
             });

@@ -12,13 +12,19 @@ pub fn make_archives(site: &Site) {
     ["east", "west"].into_iter().for_each(|name| fs::create_dir(site.path(name)).unwrap());
 }
 
-/// Records photos until the plant has dropped all that it had before.
+/// Notes that take a mebibyte of a log. A photo would take none at a plant with an archive.
+pub fn ballast(part: &str, seed: u64) -> Vec<serde_json::Value> {
+    let mut noise = vec![0; 1 << 20];
+    fastrand::Rng::with_seed(seed).fill(&mut noise);
+    let note = |half| json!({"kind": "note", "part": part, "text": BASE64_STANDARD.encode(half)});
+    noise.chunks(noise.len() / 2).map(note).collect()
+}
+
+/// Records notes until the plant has dropped all that it had before.
 pub fn age(plant: &Node, tablet: &Node) {
-    let (end, mut photo) = (plant.status()["log_bytes"].as_u64(), vec![0; 1 << 20]);
+    let end = plant.status()["log_bytes"].as_u64();
     for seed in 0..24 {
-        fastrand::Rng::with_seed(seed).fill(&mut photo);
-        let attachment = json!({"name": "a.jpg", "type": "image/jpeg", "base64": BASE64_STANDARD.encode(&photo)});
-        tablet.record(&[json!({"kind": "note", "part": format!("SN-{seed}"), "text": "", "attachment": attachment})]);
+        tablet.record(&ballast(&format!("SN-{seed}"), seed));
         tablet.sync(plant).json();
     }
     eventually("the plant dropped its old log", || {

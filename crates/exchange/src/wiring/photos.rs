@@ -76,10 +76,9 @@ impl Exchange {
             exchange.photos.advance(&mut exchange.node);
             if let Err(problem) = saved {
                 exchange.downloads.note_problem(transfer, problem.clone());
-                exchange.cancel(transfer, problem);
-            } else {
-                exchange.advance_download(transfer);
+                exchange.downloads.cancel(&mut exchange.node, transfer, problem);
             }
+            exchange.advance_download(transfer);
             exchange.save_photos(transfer);
         });
     }

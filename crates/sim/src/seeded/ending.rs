@@ -92,7 +92,10 @@ impl Run {
     fn read_photos(&mut self) {
         for (index, id) in self.check.delivered_photos().into_iter().enumerate() {
             let plant = self.plants[index % self.plants.len()];
-            let found = self.world.photo(plant, id).map(|bytes| twinlaw_history::Domain::Photo.hash(&bytes));
+            let pending = self.world.begin(plant, move |core, reply| core.find_photo(id, reply));
+            let found = self.wait(plant, pending).transpose();
+            let found = found.unwrap_or_else(|| self.world.fetching(plant, |it| it.photo(id)));
+            let found = found.map(|bytes| twinlaw_history::Domain::Photo.hash(&bytes));
             demand!("photos", found.as_ref().is_ok_and(|it| *it == id.0), "{plant} cannot give {id:?}: {found:?}");
             self.check.tally.add("photos: read at the end", 1);
         }

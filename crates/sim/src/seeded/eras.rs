@@ -152,7 +152,7 @@ impl Run {
         let mut names = self.world.places().iter().flat_map(|place| place.objects().into_keys());
         let is_any_ready =
             self.plants.iter().any(|it| self.world.is_running(*it) && self.world.replica(*it).is_ready());
-        if is_awaited && !is_any_ready && names.all(|name| !name.contains('/')) {
+        if is_awaited && !is_any_ready && names.all(|name| !name.contains('/') || name.starts_with("photos/")) {
             (0..self.world.places().len()).for_each(|place| self.name_place(place));
         }
     }
