@@ -4,7 +4,9 @@ use crate::place::Watched;
 use crate::{Archive, Error, Manifest, Result};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::{Domain, FleetId, Formats, Hash, Item, Pack, PhotoId, Role};
+use twinlaw_history::{Domain, FleetId, Hash, PhotoId};
+
+const LOOKS_AT_ONCE: usize = 1_024;
 
 fn name_of(id: PhotoId) -> String {
     format!("photos/{id:.2}/{id}")
@@ -106,22 +108,20 @@ impl Archive {
         SecuredPhotos { secured: secured.map(|(id, _)| *id).collect(), failure }
     }
 
-    /// The photos that an era says are archived.
-    pub fn photos_of(&self, era: &Manifest) -> Result<BTreeSet<PhotoId>> {
-        let (standing, mut photos) = (era.standing(), BTreeSet::new());
-        if !Formats::allowed_by(&standing.decrees).is_finalised() {
-            return Ok(photos);
-        }
-        let plants = standing.enrolments.iter().filter(|it| it.role() == Role::Plant);
-        let plants = BTreeSet::from_iter(plants.map(|it| it.id()));
-        for pack in self.volume(era) {
-            let pack = Pack::parse(pack?, era.fleet())?;
-            if pack.seal().is_some_and(|seal| plants.contains(&seal.writer)) {
-                let listed = |item| if let Item::ArchivedPhotos(listed) = item { listed } else { Vec::new() };
-                photos.extend(pack.items()?.into_iter().flat_map(listed));
+    /// Gives one place those of an era's photos that it lacks, as when it was away or was put back to a backup. A photo that no
+    /// place has must not hold up the era.
+    pub(crate) fn fill_photos(&self, index: usize, era: &Manifest) -> Result<()> {
+        let watched = &self.places[index];
+        for photos in era.photos().chunks(LOOKS_AT_ONCE) {
+            self.require_wanted()?;
+            let looks = watched.place.get_ranges(&Vec::from_iter(photos.iter().map(|id| (name_of(*id), 0..1))));
+            for (_, id) in photos.iter().enumerate().filter(|(at, _)| !matches!(looks.get(*at), Some(Ok(_)))) {
+                if Error::unless_lost(watched.photo(*id, None))?.is_none() {
+                    self.photo(*id)?.map_or(Ok(()), |bytes| watched.put_photo(*id, &bytes))?;
+                }
             }
         }
-        Ok(photos)
+        Ok(())
     }
 
     /// Why each place that has no sound copy of a photo has none.

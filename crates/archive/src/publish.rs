@@ -48,7 +48,7 @@ impl Archive {
         watched.touch(given.manifest, 1).map(|()| record)
     }
 
-    /// Copies to a place the eras of a line that it lacks. If it stops early, it gives the certificate of the last.
+    /// Copies to a place the eras of a line that it lacks, with their photos. If it stops early, it gives the certificate of the last.
     fn fill(&self, index: usize, record: &Record, line: &Line<'_>, eras_max: u32) -> Result<Option<Certificate>> {
         let (kept, last, place) = (line.kept_by(record)?, line.tip().era(), self.among(&[index], 1));
         for number in kept + 1..=last {
@@ -57,6 +57,7 @@ impl Archive {
                 era => era?,
             };
             place.secure_from(Some(self), &era, if last - number < READ_ERAS { Depth::Bytes } else { Depth::Size })?;
+            self.fill_photos(index, &era)?;
             if number < last
                 && number - kept >= eras_max
                 && let reached @ Some(_) = self.certificate(number, era.fleet(), |it| it.manifest == era.id())

@@ -199,6 +199,17 @@ fn an_empty_folder_under_a_share_is_no_copy() {
 }
 
 #[test]
+fn an_archive_that_was_put_back_to_its_backup_gets_the_photos_of_the_eras_that_it_lacks() {
+    let (mut world, plants, tablet) = fleet_with(Archiving { budget_bytes: 64 << 10, ..ARCHIVING });
+    let backup = world.places()[1].objects();
+    let photo = deliver(&mut world, tablet, plants[0], 1);
+    work(&mut world, plants[0], "B", 20);
+    world.places()[1].edit(|all| *all = backup);
+    work(&mut world, plants[0], "C", 20);
+    assert_eq!(archives_with(&world, photo), 2);
+}
+
+#[test]
 fn a_damaged_file_is_set_aside_and_made_up_for() {
     let (mut world, plants, tablet) = fleet();
     fail_archives(&world, &[0, 1], 1.0);

@@ -17,11 +17,7 @@ pub struct MendedPhotos {
 impl Archived {
     /// What is wrong with the photos that an era says are archived.
     pub(super) fn verify_photos(&self, era: &Manifest) -> Vec<String> {
-        match twinlaw_archive::Error::unless_lost(self.archive.photos_of(era)) {
-            // An object that is lost is reported by itself.
-            Ok(photos) => photos.into_iter().flatten().flat_map(|id| self.faults_of(id)).collect(),
-            Err(error) => vec![format!("its photos cannot be listed: {error}")],
-        }
+        era.photos().iter().flat_map(|id| self.faults_of(*id)).collect()
     }
 
     fn faults_of(&self, id: PhotoId) -> Vec<String> {
@@ -58,10 +54,9 @@ impl Archived {
         Ok(mended)
     }
 
-    /// Copies to each place the photos of an era that it lacks. An era that cannot be read is reported as such, and has none.
+    /// Copies to each place the photos of an era that it lacks.
     pub fn mend_photos(&self, era: &Manifest) -> Result<MendedPhotos> {
-        let photos = twinlaw_archive::Error::unless_lost(self.archive.photos_of(era));
-        photos.and_then(|photos| self.mend_each(photos.unwrap_or_default())).map_err(failed)
+        self.mend_each(era.photos().iter().copied()).map_err(failed)
     }
 
     /// The same for the photos that no era says are archived yet. Returns how many copies it made.
