@@ -20,7 +20,8 @@ pub fn pack_of(input: &[u8]) -> Option<(Vec<Run>, Pack)> {
 
 pub fn seal(input: &[u8]) -> Option<()> {
     let (runs, pack) = pack_of(input)?;
-    assert!(pack.items().unwrap().iter().filter_map(Item::run).map(Run::bytes).eq(runs.iter().map(Run::bytes)));
+    let (items, facts) = (pack.items().unwrap(), |run: &Run| (run.bytes().clone(), run.last(), run.summary().clone()));
+    assert!(items.iter().filter_map(Item::run).map(facts).eq(runs.iter().map(facts)));
     Some(())
 }
 
@@ -41,14 +42,16 @@ pub fn seal_seeds() -> Vec<Vec<u8>> {
     vec![pieces::join((0..5).map(entries))]
 }
 
-/// Its pieces are three numbers, and the outlines and bits of a stencil and of a frame.
+/// Its pieces are three numbers, and the outlines and bits of a stencil and of a frame. Whatever run the frame gives must be
+/// one that the scan passes, with the same summary.
 pub fn expand(input: &[u8]) -> Option<()> {
     let pieces = Vec::from_iter(pieces::split(input).map(|(_, bytes)| bytes));
     let [&[lines, high, low], stencil, stencil_bits, frame, frame_bits] = pieces[..] else { return None };
     let (raw_len, mut stored, mut head) = (u16::from_be_bytes([high, low]), Vec::new(), Vec::new());
     Writer::new(&mut stored).array(4).uint(0).uint(frame.len() as u64).bytes(frame).bytes(frame_bits);
     let mut w = Writer::new(&mut head);
-    w.array(4).uint(2).null().array(1).array(4).uint(1).uint(raw_len.into()).uint(stored.len() as u64);
+    w.array(4).uint(2).array(6).uint(1).put(&TABLETS[0].id()).uint(1).null().bool(false).bytes(&[0; 64]);
+    w.array(1).array(4).uint(16).uint(raw_len.into()).uint(stored.len() as u64);
     w.put(&Hash::default())
         .array(1)
         .array(4)
@@ -56,8 +59,16 @@ pub fn expand(input: &[u8]) -> Option<()> {
         .uint(stencil.len() as u64)
         .bytes(stencil)
         .bytes(stencil_bits);
-    let head = PackHead::parse(&[(head.len() as u64).to_cbor(), head].concat(), ROOT.fleet()).ok()?;
-    assert_eq!(head.expand(&head.spans()[0], &stored).ok()?.len(), usize::from(raw_len));
+    let pack = [&(head.len() as u64).to_cbor()[..], &head, &stored].concat();
+    let pack = Pack::parse(pack.into(), ROOT.fleet()).ok()?;
+    assert_eq!(pack.head().expand(&pack.head().spans()[0], &stored).ok()?.len(), usize::from(raw_len));
+    // The items come before the frame's false hash is noticed.
+    let visited = pack.visit::<Refusal>(|_, item| {
+        item.run()
+            .inspect(|run| assert_eq!(Run::parse(run.writer(), run.bytes().clone()).unwrap().summary(), run.summary()));
+        Ok(())
+    });
+    assert!(visited.is_err());
     Some(())
 }
 

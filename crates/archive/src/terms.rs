@@ -181,10 +181,10 @@ struct Stated<'a> {
 impl<'a> Stated<'a> {
     #[inline]
     fn add(&mut self, fields: FieldsRef<'a>) {
-        if fields.is_empty() || std::mem::replace(&mut self.last, fields) == fields {
+        if fields.is_empty() {
             return;
         }
-        for (name, text) in fields.iter() {
+        for (name, text) in fields.iter_after(std::mem::replace(&mut self.last, fields)) {
             let texts = self.texts.entry(name).or_default();
             if texts.len() <= FIELD_TEXTS_MAX && !texts.contains(&text) {
                 texts.push(text);

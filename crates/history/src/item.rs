@@ -166,9 +166,17 @@ pub(crate) fn run_leaf(last: EntryId) -> Hash {
     Hash(hash_short(run_leaf_message(last)))
 }
 
-/// [`run_leaf`] of each.
-pub(crate) fn run_leaves(lasts: &[EntryId]) -> impl Iterator<Item = Hash> + use<> {
-    hash_all_short(lasts.len(), |index| run_leaf_message(lasts[index])).into_iter().map(Hash)
+/// The leaf of each encoded item of a pack that `sealer` sealed, and the last id of each of the sealer's own runs.
+pub(crate) fn leaves_and_ids(sealer: Option<WriterId>, items: &[&[u8]]) -> (Vec<Hash>, Vec<EntryId>) {
+    let mut runs = Vec::with_capacity(items.len());
+    runs.extend(items.iter().copied().filter_map(own_run));
+    let ids = Vec::from_iter(sealer.map(|writer| crate::run::last_ids(writer, &runs)).into_iter().flatten());
+    let mut of_runs = hash_all_short(ids.len(), |index| run_leaf_message(ids[index])).into_iter().map(Hash);
+    if ids.len() == items.len() {
+        return (of_runs.collect(), ids);
+    }
+    let leaf = |item: &&[u8]| own_run(item).and_then(|_| of_runs.next()).unwrap_or_else(|| merkle::leaf(item));
+    (items.iter().map(leaf).collect(), ids)
 }
 
 /// With the byte that marks a leaf before it.

@@ -90,6 +90,33 @@ pub fn root(nodes: &[Node]) -> Hash {
     }
 }
 
+/// The root of each of several trees. `leaves` has all their leaves, and `counts` says how many each has, which is at least one.
+/// Each level of all the trees is hashed together.
+pub(crate) fn roots(mut leaves: Vec<Hash>, mut counts: Vec<usize>) -> Vec<Hash> {
+    let mut lefts = Vec::with_capacity(leaves.len() / 2);
+    while leaves.len() > counts.len() {
+        let mut start = 0;
+        lefts.clear();
+        for count in &counts {
+            lefts.extend((0..count / 2).map(|pair| start + 2 * pair));
+            start += count;
+        }
+        let parents = hash_all_short(lefts.len(), |pair| children(leaves[lefts[pair]], leaves[lefts[pair] + 1]));
+        let (mut parents, mut read, mut written) = (parents.into_iter().map(Hash), 0, 0);
+        for count in &mut counts {
+            // A node with no sibling goes up as it is.
+            let odd = (*count % 2 == 1).then(|| leaves[read + *count - 1]);
+            for node in parents.by_ref().take(*count / 2).chain(odd) {
+                leaves[written] = node;
+                written += 1;
+            }
+            (read, *count) = (read + *count, count.div_ceil(2));
+        }
+        leaves.truncate(written);
+    }
+    leaves
+}
+
 /// About how much memory a [`Tree`] takes for each of its nodes.
 pub const TREE_NODE_BYTES: usize = size_of::<Node>() + size_of::<Hash>();
 
@@ -175,4 +202,15 @@ fn climb_with(climbed: &mut [Option<[Hash; 3]>], leaf: Hash, index: u32, count: 
         Some([first, second, known]) if (*first, *second) == (left, right) => *known,
         slot => slot.insert([left, right, parent(left, right)])[2],
     })
+}
+
+#[test]
+fn trees_that_are_hashed_together_have_the_roots_that_they_have_alone() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..300 {
+        let counts = Vec::from_iter((0..rng.usize(..6)).map(|_| 1 + (rng.usize(..200) >> rng.u8(..8))));
+        let mut tree = |count: &usize| Vec::from_iter((0..*count).map(|_| leaf(&rng.u64(..).to_le_bytes())));
+        let trees = Vec::from_iter(counts.iter().map(&mut tree));
+        assert!(roots(trees.concat(), counts).into_iter().eq(trees.into_iter().map(|tree| root(&nodes(tree)))));
+    }
 }

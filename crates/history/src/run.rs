@@ -1,7 +1,7 @@
 //! Consecutive entries by one writer in one lane.
 
 use crate::cbor::{Codec, Reader, Writer};
-use crate::entry::{self, Entry, Law, Summary};
+use crate::entry::{self, Entry, Known, Law, Summary};
 use crate::{Basis, Domain, EffectId, EntryId, Formats, Height, Invalid, Position, WriterId, limits};
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
@@ -70,13 +70,6 @@ pub struct Run {
     last: Position,
 }
 
-/// So many bytes that are one or more measurements, well formed in every schema.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Measurements {
-    pub len: usize,
-    pub count: u32,
-}
-
 fn hasher(writer: WriterId) -> Sha256 {
     Domain::Entry.hasher().chain_update(writer.0)
 }
@@ -107,15 +100,15 @@ impl Run {
 
     /// The same, with the [`last_id`] of these very bytes if that is known.
     pub(crate) fn parse_hashed(writer: WriterId, bytes: Bytes, id: Option<EntryId>) -> Result<Run, Invalid> {
-        Run::parse_ending_in(writer, bytes, id, None)
+        Run::parse_knowing(writer, bytes, id, Known::default())
     }
 
-    /// The same, if these very bytes are known to end in `measurements`.
-    pub(crate) fn parse_ending_in(
+    /// The same, with what is `known` of these very bytes.
+    pub(crate) fn parse_knowing(
         writer: WriterId,
         bytes: Bytes,
         id: Option<EntryId>,
-        measurements: Option<Measurements>,
+        known: Known<'_>,
     ) -> Result<Run, Invalid> {
         let mut r = Reader::new(&bytes);
         let header = Header::decode(&mut r)?;
@@ -123,10 +116,7 @@ impl Run {
         let limit = if is_later_order { limits::ORDER_RUN_BYTES } else { limits::RUN_BYTES };
         Invalid::unless_within("a run's size", bytes.len(), limit)?;
         let header_len = r.offset();
-        let summary = match measurements.filter(|known| known.len == r.rest().len()) {
-            Some(all) => Summary::plain(Law::Merge, all.count),
-            None => entry::scan_in(schema_of(&bytes), r.rest())?,
-        };
+        let summary = entry::scan_knowing(schema_of(&bytes), r.rest(), known)?;
         Invalid::unless_within("the number of entries in a run", summary.count as usize, limits::RUN_ENTRIES)?;
         let height = Height(header.parents.next_height().0 + u64::from(summary.count) - 1);
         Invalid::unless_within("a height, in units of 2^20,", (height.0 >> 20) as usize, (1 << 20) - 1)?;

@@ -67,20 +67,32 @@ impl<'a> Reader<'a> {
 
     #[inline(always)]
     pub fn text(&mut self) -> Result<&'a str, Malformed> {
-        std::str::from_utf8(self.text_bytes()?).map_err(|_| self.expected("UTF-8"))
+        as_text(self.text_bytes()?).ok_or_else(|| self.expected("UTF-8"))
     }
 
     /// Text, without the check that it is UTF-8.
     #[inline(always)]
     pub(crate) fn text_bytes(&mut self) -> Result<&'a [u8], Malformed> {
-        let len = self.head(TEXT, "text")?;
+        let len = self.text_head()?;
         self.take(len)
+    }
+
+    /// The length of a text, whose bytes need not follow.
+    #[inline(always)]
+    pub(crate) fn text_head(&mut self) -> Result<u64, Malformed> {
+        self.head(TEXT, "text")
+    }
+
+    /// The length of an array, whose values need not follow.
+    #[inline(always)]
+    pub(crate) fn array_head(&mut self) -> Result<u64, Malformed> {
+        self.head(ARRAY, "an array")
     }
 
     /// The length of an array. It is never more than the bytes that remain.
     #[inline(always)]
     pub fn array(&mut self) -> Result<usize, Malformed> {
-        let len = self.head(ARRAY, "an array")?;
+        let len = self.array_head()?;
         usize::try_from(len).ok().filter(|len| *len <= self.rest().len()).ok_or_else(|| self.expected("more bytes"))
     }
 
@@ -166,5 +178,43 @@ impl<'a> Reader<'a> {
             _ => return Err(self.expected("a definite length")),
         };
         if value < least { Err(self.expected("the shortest form of a number")) } else { Ok(value) }
+    }
+}
+
+/// Most texts are short and ASCII, and the library's check of one is a call that takes several times as long as this.
+#[inline(always)]
+#[allow(unsafe_code)]
+fn as_text(bytes: &[u8]) -> Option<&str> {
+    macro_rules! are_ends_ascii {
+        ($word:ty) => {
+            match (bytes.first_chunk(), bytes.last_chunk()) {
+                (Some(first), Some(last)) => {
+                    (<$word>::from_ne_bytes(*first) | <$word>::from_ne_bytes(*last)) & <$word>::from_ne_bytes([0x80; _])
+                        == 0
+                }
+                _ => false,
+            }
+        };
+    }
+    let is_ascii = match bytes.len() {
+        ..=2 => are_ends_ascii!(u8),
+        3..=4 => are_ends_ascii!(u16),
+        5..=8 => are_ends_ascii!(u32),
+        9..=16 => are_ends_ascii!(u64),
+        17..=32 => are_ends_ascii!(u128),
+        _ => false,
+    };
+    // SAFETY: ASCII is UTF-8, and the two ends that were looked at cover every byte.
+    if is_ascii { Some(unsafe { str::from_utf8_unchecked(bytes) }) } else { str::from_utf8(bytes).ok() }
+}
+
+#[test]
+fn a_text_with_any_byte_in_any_place_reads_as_the_library_reads_it() {
+    for (len, at, byte) in
+        (1..70).flat_map(|len| (0..len).flat_map(move |at| (0..=255).map(move |byte| (len, at, byte))))
+    {
+        let mut bytes = vec![b'a'; len];
+        bytes[at] = byte;
+        assert_eq!(as_text(&bytes).map(str::len), str::from_utf8(&bytes).ok().map(str::len), "{bytes:x?}");
     }
 }

@@ -51,7 +51,7 @@ impl Fields {
         if pairs.len() > MAX_FIELDS {
             return Err(BadFields::TooMany(pairs.len()));
         }
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(pairs.iter().map(|(name, text)| name.len() + text.len() + 4).sum());
         if !pairs.is_empty() {
             let mut w = Writer::new(&mut bytes);
             w.array(2 * pairs.len());
@@ -106,6 +106,17 @@ impl<'a> FieldsRef<'a> {
         (0..count).map(move |_| r.text().and_then(|name| Ok((name, r.text()?))).expect("they were checked"))
     }
 
+    /// As [`FieldsRef::iter`], less the last ones as far as `earlier` ends in the same. A file's next row often differs in only one.
+    pub fn iter_after(self, earlier: Self) -> impl Iterator<Item = (&'a str, &'a str)> {
+        let (mut own, mut other) = (Reader::new(self.0), Reader::new(earlier.0));
+        let counts = [&mut own, &mut other].map(|r| r.array().unwrap_or(0) / 2);
+        (0..counts[0]).map_while(move |_| {
+            (own.rest() != other.rest()).then_some(())?;
+            _ = other.text_bytes().and_then(|_| other.text_bytes());
+            Some(own.text().and_then(|name| Ok((name, own.text()?))).expect("they were checked"))
+        })
+    }
+
     pub fn get(self, name: &str) -> Option<&'a str> {
         self.iter().find_map(|(own, text)| (own == name).then_some(text))
     }
@@ -127,19 +138,32 @@ impl<'a> FieldsRef<'a> {
     #[inline(never)]
     pub(super) fn read(r: &mut Reader<'a>) -> Result<Self, Malformed> {
         let (start, len, mut last) = (r.rest(), r.array()?, "");
-        if len % 2 == 1 || !(1..=MAX_FIELDS).contains(&(len / 2)) {
-            return Err(r.expected("1 to 32 pairs of a field's name and its text"));
-        }
-        for _ in 0..len / 2 {
-            let (name, text) = (r.text()?, r.text()?);
-            if name <= std::mem::replace(&mut last, name) || name.len() > MAX_FIELD_NAME_BYTES {
-                return Err(r.expected("ascending names of fields, each of 1 to 128 bytes"));
-            }
-            if text.trim_ascii().is_empty() || text.len() > MAX_FIELD_TEXT_BYTES {
-                return Err(r.expected("a field's text that is not blank, of at most 4,096 bytes"));
-            }
+        let pairs =
+            Self::pairs_in(len as u64).ok_or_else(|| r.expected("1 to 32 pairs of a field's name and its text"));
+        for _ in 0..pairs? {
+            last = Self::read_pair(r, last)?;
         }
         Ok(Fields(&start[..start.len() - r.rest().len()]))
+    }
+
+    /// How many fields an array of this length has, if that is a valid one.
+    pub(super) fn pairs_in(len: u64) -> Option<usize> {
+        (len.is_multiple_of(2) && (1..=MAX_FIELDS as u64).contains(&(len / 2))).then_some(len as usize / 2)
+    }
+
+    /// Reads the field that follows one of the name `last`, and returns its name.
+    #[inline]
+    pub(super) fn read_pair(r: &mut Reader<'a>, last: &str) -> Result<&'a str, Malformed> {
+        let (name, text) = (r.text()?, r.text()?);
+        // Their first bytes nearly always decide, and that takes no call.
+        let is_later = name.as_bytes().first() > last.as_bytes().first() || name > last;
+        if !is_later || name.len() > MAX_FIELD_NAME_BYTES {
+            return Err(r.expected("ascending names of fields, each of 1 to 128 bytes"));
+        }
+        if text.trim_ascii().is_empty() || text.len() > MAX_FIELD_TEXT_BYTES {
+            return Err(r.expected("a field's text that is not blank, of at most 4,096 bytes"));
+        }
+        Ok(name)
     }
 
     /// Passes over fields that were checked when their run was parsed.
@@ -181,4 +205,18 @@ impl<B: AsRef<[u8]>> Field for Fields<B> {
     fn write(&self, w: &mut Writer<'_>) {
         _ = if self.is_empty() { w.null() } else { w.encoded(self.as_bytes()) };
     }
+}
+
+#[test]
+fn only_fields_that_the_earlier_ones_have_too_are_passed_over() {
+    let of = |code: usize| {
+        let texts = (0..3).map(|place| ["", "x", "y"][code / 3_usize.pow(place) % 3]);
+        Fields::new(["a", "b", "c"].into_iter().zip(texts)).unwrap()
+    };
+    for (own, earlier) in (0..27).flat_map(|own| (0..27).map(move |earlier| (of(own), of(earlier)))) {
+        let given = Vec::from_iter(own.borrowed().iter_after(earlier.borrowed()));
+        assert!(own.iter().take(given.len()).eq(given.iter().copied()));
+        assert!(own.iter().skip(given.len()).all(|(name, text)| earlier.get(name) == Some(text)));
+    }
+    assert!(of(25).borrowed().iter_after(of(26).borrowed()).eq([("a", "x")]));
 }

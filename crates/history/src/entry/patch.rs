@@ -10,7 +10,7 @@ pub struct Time(i64);
 
 impl Time {
     /// The first millisecond of the year 1, and the last of 9998.
-    const RANGE_MS: std::ops::RangeInclusive<i64> = -62_135_596_800_000..=253_370_764_799_999;
+    pub(super) const RANGE_MS: std::ops::RangeInclusive<i64> = -62_135_596_800_000..=253_370_764_799_999;
 
     /// `None` outside the years 1 to 9998.
     #[inline]

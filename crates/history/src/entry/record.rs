@@ -61,11 +61,21 @@ pub(super) fn write(w: &mut Writer<'_>, fields: &[&dyn Field]) {
 
 /// Writes one record whose first and last fields are common to several kinds.
 pub(super) fn write_between(w: &mut Writer<'_>, first: &[&dyn Field], middle: &[&dyn Field], last: &[&dyn Field]) {
-    let fields = first.iter().chain(middle).chain(last);
-    let absent = fields.clone().rev().take_while(|field| field.is_absent()).count();
-    let len = first.len() + middle.len() + last.len() - absent;
+    let (groups, mut len) = ([first, middle, last], first.len() + middle.len() + last.len());
+    'absent: for group in groups.into_iter().rev() {
+        for field in group.iter().rev() {
+            if !field.is_absent() {
+                break 'absent;
+            }
+            len -= 1;
+        }
+    }
     w.array(len);
-    fields.take(len).for_each(|field| field.write(w));
+    for group in groups {
+        let present = &group[..group.len().min(len)];
+        present.iter().for_each(|field| field.write(w));
+        len -= present.len();
+    }
 }
 
 /// Reads the fields of one record in order.

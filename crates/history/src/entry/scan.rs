@@ -40,6 +40,39 @@ impl Summary {
     }
 }
 
+/// Bytes of a frame that are one or more whole measurements.
+#[derive(Debug, Clone)]
+pub(crate) struct Measurements {
+    pub bytes: std::ops::Range<usize>,
+    pub count: u32,
+    /// They are well formed in this schema and in all later ones.
+    pub schema: u64,
+}
+
+/// The stretches of a frame that a scan of one of its runs may step over.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Known<'a> {
+    /// They ascend, and none ends after the run.
+    pub stretches: &'a [Measurements],
+    /// Where the run ends in the frame.
+    pub end: usize,
+}
+
+impl Known<'_> {
+    /// Steps over the stretches that `rest` of the run starts with, and says how many measurements they have.
+    #[inline]
+    fn pass(&mut self, schema: u64, rest: &mut &[u8]) -> u32 {
+        let mut count = 0;
+        while let Some(next) = self.stretches.first().filter(|next| next.bytes.start + rest.len() <= self.end) {
+            if next.bytes.start + rest.len() == self.end && next.schema <= schema {
+                (*rest, count) = (&rest[next.bytes.len()..], count + next.count);
+            }
+            self.stretches = &self.stretches[1..];
+        }
+        count
+    }
+}
+
 /// Checks the bytes after a run's header: one or more patches, or a submission and its receipt, or a join.
 pub fn scan(entries: &[u8]) -> Result<Summary, Malformed> {
     scan_in(NEWEST_SCHEMA, entries)
@@ -59,14 +92,19 @@ pub(crate) fn law_of(entries: &[u8]) -> Law {
 
 /// As [`scan`], for a run whose header has `schema`.
 pub(crate) fn scan_in(schema: u64, entries: &[u8]) -> Result<Summary, Malformed> {
-    super::usual_order::summary(schema, entries).map_or_else(|| scan_any(schema, entries), Ok)
+    scan_knowing(schema, entries, Known::default())
 }
 
-pub(super) fn scan_any(schema: u64, entries: &[u8]) -> Result<Summary, Malformed> {
+/// The same result, without reading what is `known`.
+pub(crate) fn scan_knowing(schema: u64, entries: &[u8], known: Known<'_>) -> Result<Summary, Malformed> {
+    super::usual_order::summary(schema, entries).map_or_else(|| scan_any(schema, entries, known), Ok)
+}
+
+pub(super) fn scan_any(schema: u64, entries: &[u8], known: Known<'_>) -> Result<Summary, Malformed> {
     let mut summary = Summary::plain(Law::Ordered, 0);
     let mut r = Reader::new(entries);
     if super::is_patch(Record::open(&mut r.clone())?.required(Reader::uint)?) {
-        Shapes::for_run(|shapes| scan_patches(schema, entries, shapes, &mut summary))?;
+        Shapes::for_run(|shapes| scan_patches(schema, entries, known, shapes, &mut summary))?;
         return Ok(summary);
     }
     match Entry::decode(&mut r)? {
@@ -78,9 +116,15 @@ pub(super) fn scan_any(schema: u64, entries: &[u8]) -> Result<Summary, Malformed
     Ok(summary)
 }
 
-fn scan_patches(schema: u64, entries: &[u8], shapes: &mut Shapes, summary: &mut Summary) -> Result<(), Malformed> {
-    let (mut rest, mut count) = (entries, 0_u32);
-    let mut fields = &[][..];
+fn scan_patches(
+    schema: u64,
+    entries: &[u8],
+    mut known: Known<'_>,
+    shapes: &mut Shapes,
+    summary: &mut Summary,
+) -> Result<(), Malformed> {
+    let (mut rest, mut fields) = (entries, &[][..]);
+    let mut count = known.pass(schema, &mut rest);
     while !rest.is_empty() {
         rest = match skim::measurement(rest) {
             Some(after) => {
@@ -90,7 +134,8 @@ fn scan_patches(schema: u64, entries: &[u8], shapes: &mut Shapes, summary: &mut 
             None => scan_patch(schema, rest, &mut fields, summary)
                 .map_err(|error| Malformed { offset: entries.len() - rest.len() + error.offset, ..error })?,
         };
-        count = count.saturating_add(1).saturating_add(shapes.pass(&mut rest));
+        let passed = if known.stretches.is_empty() { shapes.pass(&mut rest) } else { known.pass(schema, &mut rest) };
+        count = count.saturating_add(1).saturating_add(passed);
     }
     (summary.law, summary.count) = (Law::Merge, count);
     Ok(())

@@ -9,7 +9,7 @@ use crate::cbor::Reader;
 
 const NULL: u8 = 0xf6;
 /// Of a measurement that ends with its value.
-pub(crate) const SHORTEST_HEAD: u8 = 0x85;
+const SHORTEST_HEAD: u8 = 0x85;
 
 /// The bytes after the measurement at the start of `bytes`, if it has a value, a time after February 1970, names of
 /// under 256 bytes, and decimals of 64 bits with a scale under 24.
@@ -74,18 +74,18 @@ fn through_source(optional: u8, rest: &[u8]) -> Option<&[u8]> {
 
 /// Whether it is valid, and takes eight bytes.
 #[inline(always)]
-pub(crate) fn is_usual_time(ms: i64) -> bool {
+fn is_usual_time(ms: i64) -> bool {
     ms >= 1 << 32 && Time::from_unix_ms(ms).is_some()
 }
 
 #[inline(always)]
-pub(crate) fn author(bytes: &[u8]) -> Option<&[u8]> {
+fn author(bytes: &[u8]) -> Option<&[u8]> {
     if let [NULL, rest @ ..] = bytes { Some(rest) } else { name(bytes) }
 }
 
 /// The gauge, unit, verdict, sample, lower limit, upper limit and source. The record's last is not null.
 #[inline(always)]
-pub(crate) fn after_value(optional: u8, mut rest: &[u8]) -> Option<&[u8]> {
+fn after_value(optional: u8, mut rest: &[u8]) -> Option<&[u8]> {
     for field in 0..optional.min(7) {
         rest = match (field, rest) {
             (_, [NULL, rest @ ..]) if field + 1 < optional => rest,
@@ -99,7 +99,7 @@ pub(crate) fn after_value(optional: u8, mut rest: &[u8]) -> Option<&[u8]> {
 }
 
 #[inline(always)]
-pub(crate) fn name(bytes: &[u8]) -> Option<&[u8]> {
+fn name(bytes: &[u8]) -> Option<&[u8]> {
     let (len, after_head) = match bytes {
         [head @ 0x60..0x78, rest @ ..] => (head - 0x60, rest),
         [0x78, len @ 24..=255, rest @ ..] => (*len, rest),

@@ -358,7 +358,7 @@ fn a_usual_order_is_skimmed_to_just_what_decoding_gives_whichever_byte_changes()
             changed[at] = byte;
             for (schema, changed) in [(1, &changed[..]), (4, &changed[..]), (4, &changed[..=at])] {
                 let Some(summary) = usual_order::summary(schema, changed) else { continue };
-                assert_eq!(Ok(summary), scan::scan_any(schema, changed), "byte {at} as {byte:#x}");
+                assert_eq!(Ok(summary), scan::scan_any(schema, changed, Known::default()), "byte {at} as {byte:#x}");
                 let Entry::Submission(submission) = &decode_all(changed)[0] else { panic!() };
                 assert_eq!(usual_order_id(changed, b"\x61P"), Some(submission.order_id("P")));
             }

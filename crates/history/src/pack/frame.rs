@@ -1,9 +1,8 @@
 use super::PackHead;
 use crate::cbor::Reader;
 use crate::compact::Care;
-use crate::item::{own_run, run_leaves};
-use crate::merkle::{self, Node, TREE_NODE_BYTES, Tree};
-use crate::run::last_ids;
+use crate::item::{leaves_and_ids, own_run};
+use crate::merkle::{Node, TREE_NODE_BYTES, Tree};
 use crate::{EntryId, FleetId, Invalid, Item, PlanId, Proof, Refusal, Run, WriterId, entry};
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -143,18 +142,11 @@ impl Frame {
     pub(super) fn tree(&self) -> Option<&Tree> {
         let hash = |sealer| {
             let indexes = self.first_item..self.first_item + self.starts.len() as u32 - 1;
-            let runs = Vec::from_iter(indexes.clone().map(|index| own_run(self.encoded(index))));
-            let ids = Vec::from_iter(last_ids(sealer, &Vec::from_iter(runs.iter().flatten().copied())));
-            let mut hashed = run_leaves(&ids).zip(ids);
-            let leaf = |(index, run): (u32, Option<_>)| {
-                let (hash, last) = run.and_then(|_| hashed.next()).unzip();
-                (
-                    Node { leaves: index..index + 1, hash: hash.unwrap_or_else(|| merkle::leaf(self.encoded(index))) },
-                    last,
-                )
-            };
-            let (leaves, ends) = indexes.zip(runs).map(leaf).unzip();
-            (Tree::new(leaves), ends)
+            let items = Vec::from_iter(indexes.clone().map(|index| self.encoded(index)));
+            let (leaves, ids) = leaves_and_ids(Some(sealer), &items);
+            let nodes = indexes.zip(leaves).map(|(index, hash)| Node { leaves: index..index + 1, hash });
+            let mut ids = ids.into_iter();
+            (Tree::new(nodes.collect()), items.iter().map(|item| own_run(item).and_then(|_| ids.next())).collect())
         };
         self.tree.get_or_init(|| self.sealer.map(hash)).as_ref().map(|(tree, _)| tree)
     }

@@ -155,7 +155,7 @@ impl PackHead {
 
     /// The raw bytes of one of its frames.
     pub fn expand<'a>(&self, span: &FrameSpan, stored: &'a [u8]) -> Result<Cow<'a, [u8]>, Invalid> {
-        Ok(self.stencils().expand(stored, span.raw_len)?.raw)
+        Ok(self.stencils().expand(stored, span.raw_len, None)?.raw)
     }
 
     pub(super) fn stencils(&self) -> &Stencils {

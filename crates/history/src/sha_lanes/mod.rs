@@ -14,6 +14,7 @@ use x86::{engines, pair_engine};
 
 const LANES: usize = 16;
 const BLOCK_BYTES: usize = 64;
+const COPIED_BLOCKS_MAX: usize = 16;
 
 type Block = [u8; BLOCK_BYTES];
 
@@ -114,9 +115,14 @@ struct Begun<'a> {
 fn hash_all_by(wide: Option<Engine>, pair: Option<Engine<2>>, prefix: &[u8], messages: &[&[u8]]) -> Vec<[u8; 32]> {
     let mut hashes = vec![[0; 32]; messages.len()];
     let begin = |(index, message)| Begun { index, padded: Padded::new(prefix, message), done: 0, words: INITIAL };
-    let mut waiting = messages.iter().copied().enumerate().map(begin);
-    let mut begun = Vec::new();
-    if let Some(wide) = wide.filter(|engine| messages.len() >= engine.1) {
+    let mut indexes = Vec::from_iter(0..messages.len());
+    match (wide, pair) {
+        (Some(wide), _) => hash_copies(wide, prefix, messages, &mut indexes, &mut hashes),
+        (None, Some(pair)) => hash_copies(pair, prefix, messages, &mut indexes, &mut hashes),
+        (None, None) => {}
+    }
+    let (mut waiting, mut begun) = (indexes.iter().map(|index| begin((*index, messages[*index]))), Vec::new());
+    if let Some(wide) = wide.filter(|engine| indexes.len() >= engine.1) {
         begun = hash_with(wide, &mut waiting, &mut hashes);
     }
     if let Some(pair) = pair.filter(|engine| begun.len() + waiting.len() >= engine.1) {
@@ -130,6 +136,55 @@ fn hash_all_by(wide: Option<Engine>, pair: Option<Engine<2>>, prefix: &[u8], mes
         hashes[index] = digest(words);
     }
     hashes
+}
+
+/// Hashes messages of up to [`COPIED_BLOCKS_MAX`] blocks, and takes them out of `indexes`. To copy such a one whole costs less
+/// than to stop all lanes at each of its ends.
+fn hash_copies<const N: usize>(
+    Engine(compress, lanes_min): Engine<N>,
+    prefix: &[u8],
+    messages: &[&[u8]],
+    indexes: &mut Vec<usize>,
+    hashes: &mut [[u8; 32]],
+) {
+    let count_blocks = |index: &usize| (prefix.len() + messages[*index].len() + 9).div_ceil(BLOCK_BYTES);
+    let short = indexes.iter().filter(|index| count_blocks(index) <= COPIED_BLOCKS_MAX).count();
+    if short < lanes_min {
+        return;
+    }
+    indexes.sort_unstable_by_key(|index| count_blocks(index).min(COPIED_BLOCKS_MAX + 1));
+    let taken = if short % N < lanes_min { short - short % N } else { short };
+    let mut lanes = [[[0; BLOCK_BYTES]; COPIED_BLOCKS_MAX]; N];
+    lanes.iter_mut().for_each(|blocks| blocks[0][..prefix.len()].copy_from_slice(prefix));
+    for group in indexes[..taken].chunks(N) {
+        for (blocks, index) in lanes.iter_mut().zip(group) {
+            let (len, count) = (prefix.len() + messages[*index].len(), count_blocks(index));
+            let bytes = blocks[..count].as_flattened_mut();
+            bytes[prefix.len()..len].copy_from_slice(messages[*index]);
+            bytes[len..].fill(0);
+            bytes[len] = 0x80;
+            *bytes.last_chunk_mut().expect("there is a block") = (8 * len as u64).to_be_bytes();
+        }
+        let (mut state, mut done) = (INITIAL.map(|word| [word; N]), 0);
+        for (lane, index) in group.iter().enumerate() {
+            let count = count_blocks(index);
+            if count > done {
+                compress(&mut state, &lanes.each_ref().map(|blocks| &blocks[done..]), count - done);
+                done = count;
+            }
+            hashes[*index] = digest_in(&state, lane);
+        }
+    }
+    indexes.drain(..taken);
+}
+
+#[inline(always)]
+fn digest_in<const N: usize>(state: &[[u32; N]; 8], lane: usize) -> [u8; 32] {
+    let mut bytes = [0; 32];
+    for (four, words) in bytes.as_chunks_mut().0.iter_mut().zip(state) {
+        *four = words[lane].to_be_bytes();
+    }
+    bytes
 }
 
 /// A message of up to 119 bytes as one or two blocks, of which only the padding is filled in.
@@ -176,7 +231,7 @@ fn hash_all_short_by<const N: usize>(
             }
             let mut state = INITIAL.map(|word| [word; LANES]);
             compress(&mut state, &lanes.each_ref().map(|blocks| &blocks[..]), block_count);
-            hashes.extend((0..used).map(|lane| digest(from_fn(|word| state[word][lane]))));
+            hashes.extend((0..used).map(|lane| digest_in(&state, lane)));
         }
     }
     hashes.extend((hashes.len()..count).map(|index| hash_short(message(index))));
@@ -195,7 +250,7 @@ fn hash_with<'a, const N: usize>(
         for (lane, work) in lanes.iter_mut().enumerate() {
             match work {
                 Some(begun) if !begun.padded.from(begun.done).is_empty() => continue,
-                Some(begun) => hashes[begun.index] = digest(from_fn(|word| state[word][lane])),
+                Some(begun) => hashes[begun.index] = digest_in(&state, lane),
                 None => {}
             }
             *work = waiting.next();

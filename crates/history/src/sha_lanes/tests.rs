@@ -32,7 +32,7 @@ fn every_choice_gives_the_librarys_hashes_at_every_length_and_count() {
     let mut rng = fastrand::Rng::with_seed(1);
     let bytes: Vec<u8> = (0..9_000).map(|_| rng.u8(..)).collect();
     for (engine, prefix_len) in choices().flat_map(|engine| [0, 1, 36, 55, 63].map(|len| (engine, len))) {
-        let mut lens: Vec<_> = (0..260).chain((0..40).map(|_| rng.usize(..8_000))).collect();
+        let mut lens: Vec<_> = (0..260).chain(940..1_030).chain((0..40).map(|_| rng.usize(..8_000))).collect();
         rng.shuffle(&mut lens);
         let messages: Vec<_> = lens.iter().map(|len| &bytes[rng.usize(..1_000)..][..*len]).collect();
         let prefix = &bytes[..prefix_len];

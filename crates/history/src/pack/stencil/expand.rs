@@ -1,50 +1,17 @@
 //! From a stencil and a stencilled frame to the frame's raw bytes. `None` stands for any malformed input.
 
+use super::checker::Checker;
 use super::column::{Columns, PADDING, Usual};
-use super::plain::{self, write_integer};
-use super::{Block, CLOCK, DAY_S, DIGITS, DIGITS_MAX, Expanded, INTEGER, NO_NUMBER, SLOTS_MAX, cells_max, compression};
-use crate::cbor::Reader;
-use crate::run::Measurements;
+use super::pieces::{Cells, Pieces, SPARE_BYTES};
+use super::rows::Rows;
+use super::{Block, Expanded, SLOTS_MAX, cells_max, compression};
+use crate::entry::Measurements;
 use std::ops::Range;
-
-/// So many bytes of a piece are copied whatever its length, and the next cell overwrites those that were too many.
-pub(super) const SHORT_BYTES: usize = 32;
-/// What writing one cell may touch, with the longest number.
-const CELL_BYTES: usize = 96;
-
-#[derive(Debug, Clone)]
-pub(super) struct Piece {
-    pub short: [u8; SHORT_BYTES],
-    pub short_len: u8,
-    code: u8,
-    /// See [`plain::part`].
-    pub part: u8,
-    /// The bytes that come before those, if it has too many.
-    front: Box<[u8]>,
-}
-
-impl Piece {
-    pub fn new(slot: usize, bytes: &[u8], code: u8) -> Piece {
-        let ((front, end), mut short) = (bytes.split_at(bytes.len().saturating_sub(SHORT_BYTES)), [0; SHORT_BYTES]);
-        short[..end.len()].copy_from_slice(end);
-        Piece { short, short_len: end.len() as u8, code, part: plain::part(slot, bytes, code), front: front.into() }
-    }
-}
-
-fn read_pieces(r: &mut Reader<'_>, slot: usize, count_max: usize) -> Option<Vec<Piece>> {
-    let count = r.array().ok().filter(|count| *count <= count_max)?;
-    let mut pieces = Vec::with_capacity(count);
-    for _ in 0..count {
-        let (&code, bytes) = r.bytes().ok()?.split_last().filter(|(code, _)| **code < DIGITS + DIGITS_MAX)?;
-        pieces.push(Piece::new(slot, bytes, code));
-    }
-    Some(pieces)
-}
 
 /// All but its pieces are by line.
 #[derive(Debug, Clone)]
 struct Slot {
-    pieces: Vec<Piece>,
+    pieces: Pieces,
     picks: Vec<i64>,
     numbers: Vec<i64>,
     widths: Vec<u8>,
@@ -54,6 +21,8 @@ struct Slot {
 pub(super) struct Stencil {
     /// The line that usually follows each.
     next: Vec<u32>,
+    /// Where the slots' pieces are.
+    outline: Vec<u8>,
     slots: Vec<Slot>,
 }
 
@@ -79,36 +48,30 @@ impl Integers {
     }
 }
 
-/// One slot of a frame.
-#[derive(Clone, Copy)]
-pub(super) struct Cells<'a> {
-    pub pieces: &'a [Piece],
-    pub picks: &'a [i64],
-    pub numbers: &'a [i64],
-}
-
 impl Block<'_> {
-    fn read<T>(&self, read: impl FnOnce(&mut Columns<'_>) -> Option<T>) -> Option<T> {
-        let outline = compression::decompress(self.outline, self.outline_len).ok()?;
+    /// `read` is also given the outline with its [`SPARE_BYTES`].
+    fn read<T>(&self, read: impl FnOnce(&mut Columns<'_>, &[u8]) -> Option<T>) -> Option<T> {
+        let outline = [&*compression::decompress(self.outline, self.outline_len).ok()?, &[0; SPARE_BYTES]].concat();
         let bits = [self.bits, &[0; PADDING]].concat();
-        let mut columns = Columns::new(&outline, &bits);
-        read(&mut columns).filter(|_| columns.finish().is_some())
+        let mut columns = Columns::new(&outline[..self.outline_len], &bits);
+        read(&mut columns, &outline).filter(|_| columns.finish().is_some())
     }
 }
 
 impl Stencil {
     pub fn decode(block: &Block<'_>) -> Option<Stencil> {
         let lines = block.number;
-        let read_slot = |from: &mut Columns<'_>, place| {
+        let read_slot = |from: &mut Columns<'_>| {
             from.outline.array_of(4).ok()?;
-            let (pieces, picks) = (read_pieces(&mut from.outline, place, usize::MAX)?, from.read(lines)?);
+            let (pieces, picks) = (Pieces::read(&mut from.outline, usize::MAX)?, from.read(lines)?);
             Some(Slot { pieces, picks, numbers: from.read(lines)?, widths: from.read_up_to(lines, 64)? })
         };
-        block.read(|from| {
+        block.read(|from, outline| {
             from.outline.array_of(2).ok()?;
             let next = from.read_up_to(lines, lines.checked_sub(1)?)?;
             let count = from.outline.array().ok().filter(|count| (1..=SLOTS_MAX).contains(count))?;
-            Some(Stencil { next, slots: (0..count).map(|place| read_slot(from, place)).collect::<Option<_>>()? })
+            let slots = (0..count).map(|_| read_slot(from)).collect::<Option<_>>()?;
+            Some(Stencil { next, outline: outline.to_vec(), slots })
         })
     }
 
@@ -133,9 +96,14 @@ impl Stencil {
         Some(rows)
     }
 
-    pub fn expand(&self, frame: &Block<'_>, raw_len: usize) -> Option<Expanded<'static>> {
+    pub fn expand(
+        &self,
+        frame: &Block<'_>,
+        raw_len: usize,
+        checker: Option<&mut Checker>,
+    ) -> Option<Expanded<'static>> {
         let rows_max = cells_max(raw_len) / self.slots.len();
-        frame.read(|from| {
+        frame.read(|from, outline| {
             from.outline.array_of(7).ok()?;
             let mut literal = from.outline.bytes().ok()?;
             let stretches = from.outline.uint().ok().filter(|count| *count <= rows_max as u64)? as usize;
@@ -148,109 +116,37 @@ impl Stencil {
             let mut integers = Integers { all: Vec::with_capacity(count * (self.slots.len() + 1)), rows: count };
             integers.all.resize(count, 0);
             let mut places = Vec::with_capacity(self.slots.len());
-            for (place, slot) in self.slots.iter().enumerate() {
+            for slot in &self.slots {
                 from.outline.array_of(3).ok()?;
                 places.push((
-                    read_pieces(&mut from.outline, place, count)?,
+                    Pieces::read(&mut from.outline, count)?,
                     integers.read(from, Usual { rows: &rows, numbers: &slot.picks, widths: &[] })?,
                     integers.read(from, Usual { rows: &rows, numbers: &slot.numbers, widths: &slot.widths })?,
                 ));
             }
-            let slots = Vec::from_iter(self.slots.iter().zip(&places).map(|(slot, (own, picks, numbers))| Cells {
-                pieces: if own.is_empty() { &slot.pieces } else { own },
-                picks: &integers.all[picks.clone()],
-                numbers: &integers.all[numbers.clone()],
+            let slots = Vec::from_iter(self.slots.iter().zip(&places).map(|(slot, (own, picks, numbers))| {
+                let has_own_pieces = !own.all.is_empty();
+                let (outline, pieces) = if has_own_pieces { (outline, own) } else { (&self.outline[..], &slot.pieces) };
+                let [picks, numbers] = [picks, numbers].map(|place| &integers.all[place.clone()]);
+                Cells { outline, pieces, has_own_pieces, picks, numbers }
             }));
 
-            let (mut raw, mut rows) = (vec![0; raw_len + plain::ROW_BYTES], 0..0);
-            let (mut rest, mut measurements) = (&mut raw[..], Vec::with_capacity(stretches));
+            let (mut raw, mut rows) = (Vec::with_capacity(raw_len + SPARE_BYTES), Rows::new(&slots, raw_len));
+            let mut measurements = Vec::with_capacity(if checker.is_some() { stretches } else { 0 });
             for (gap, length) in gaps.into_iter().zip(lengths) {
-                rest.split_off_mut(..gap)?.copy_from_slice(literal.split_off(..gap)?);
-                rows = rows.end..rows.end + length;
-                if let Some(len @ 1..) = plain::write_rows(rest, &slots, rows.clone()) {
-                    rest = &mut rest[len..];
-                    let end = raw_len + plain::ROW_BYTES - rest.len();
-                    measurements.push((end, Measurements { len, count: length as u32 }));
-                } else {
-                    rest = write_rows(rest, &slots, rows.clone())?;
+                raw.extend_from_slice(literal.split_off(..gap)?);
+                let start = raw.len();
+                rows.append(length, &mut raw)?;
+                if checker.is_some() && length > 0 {
+                    measurements.push(Measurements { bytes: start..raw.len(), count: length as u32, schema: 0 });
                 }
             }
-            rest.split_off_mut(..literal.len())?.copy_from_slice(literal);
-            (rest.len() == plain::ROW_BYTES).then_some(())?;
-            raw.truncate(raw_len);
+            (raw.len() + literal.len() == raw_len).then(|| raw.extend_from_slice(literal))?;
+            match checker.and_then(|checker| checker.check(&slots)) {
+                Some(schema) => measurements.iter_mut().for_each(|stretch| stretch.schema = schema),
+                None => measurements.clear(),
+            }
             Some(Expanded { raw: raw.into(), measurements })
         })
     }
-}
-
-/// Returns what is left of `out`.
-#[inline(never)]
-pub(super) fn write_rows<'a>(mut out: &'a mut [u8], slots: &[Cells<'_>], rows: Range<usize>) -> Option<&'a mut [u8]> {
-    for row in rows {
-        let first = slots[0].numbers[row];
-        for cells in slots {
-            out = cells.write(out, row, first)?;
-        }
-    }
-    Some(out)
-}
-
-impl Cells<'_> {
-    #[inline(always)]
-    pub fn piece(&self, pick: i64) -> Option<&Piece> {
-        self.pieces.get(usize::try_from(pick as u64).ok()?)
-    }
-
-    /// `first` is the number of the row's first cell.
-    #[inline(always)]
-    fn write<'a>(&self, mut out: &'a mut [u8], row: usize, first: i64) -> Option<&'a mut [u8]> {
-        let piece = self.piece(*self.picks.get(row)?)?;
-        if !piece.front.is_empty() {
-            out = write_front(out, &piece.front)?;
-        }
-        let cell: &mut [u8; CELL_BYTES] = out.first_chunk_mut()?;
-        cell[..SHORT_BYTES].copy_from_slice(&piece.short);
-        // These remainders change nothing, and show the compiler that the cell has room.
-        let mut len = usize::from(piece.short_len) % 64;
-        if piece.code != NO_NUMBER {
-            let (after, number) = (cell[len..].first_chunk_mut()?, *self.numbers.get(row)?);
-            len += match piece.code {
-                INTEGER => write_integer(after, number),
-                CLOCK => write_clock(after, number, first),
-                code => write_digits(after, number as u64, code - DIGITS + 1),
-            } % 32;
-        }
-        Some(&mut out[len..])
-    }
-}
-
-#[cold]
-#[inline(never)]
-fn write_front<'a>(out: &'a mut [u8], front: &[u8]) -> Option<&'a mut [u8]> {
-    let (own, rest) = out.split_at_mut_checked(front.len())?;
-    own.copy_from_slice(front);
-    Some(rest)
-}
-
-type Room = [u8; 32];
-
-/// Each of these returns how many bytes the number took.
-#[cold]
-#[inline(never)]
-fn write_clock(out: &mut Room, offset_s: i64, time_ms: i64) -> usize {
-    let of_day = offset_s.wrapping_add(time_ms.div_euclid(1_000)).rem_euclid(DAY_S) as u32;
-    for (text, part) in out.chunks_exact_mut(3).zip([of_day / 3_600, of_day / 60 % 60, of_day % 60]) {
-        text.copy_from_slice(&[b'0' + (part / 10) as u8, b'0' + (part % 10) as u8, b':']);
-    }
-    8
-}
-
-#[cold]
-#[inline(never)]
-fn write_digits(out: &mut Room, mut number: u64, least: u8) -> usize {
-    let len = (number.checked_ilog10().unwrap_or(0) as usize + 1).max(least.into());
-    for digit in out[..len].iter_mut().rev() {
-        (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
-    }
-    len
 }

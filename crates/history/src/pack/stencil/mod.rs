@@ -4,15 +4,18 @@
 //! *slots*, and a cell is a *piece* of bytes and then perhaps a number. Each row goes by one of the stencil's *lines*, which
 //! has the usual piece and number for each slot. So the frame stores little but how its rows differ from their lines.
 //!
-//! Expanding gives the frame's raw bytes, which are then hashed like any others, and scanned unless they are [`plain`].
+//! Expanding gives the frame's raw bytes, which are then hashed like any others, and scanned unless the [`checker`] passes them.
 //! `docs/stencils.md` has the layout.
 
 mod cells;
 mod chapter;
+mod checker;
 mod column;
 mod expand;
+mod numbers;
 mod packing;
-mod plain;
+mod pieces;
+mod rows;
 #[cfg(test)]
 mod tests;
 mod write;
@@ -22,8 +25,9 @@ pub(super) use write::Encoder;
 use super::compression;
 use crate::Invalid;
 use crate::cbor::{Codec, Malformed, Reader};
-use crate::run::Measurements;
+use crate::entry::Measurements;
 use bytes::Bytes;
+use checker::Checker;
 use expand::Stencil;
 use std::borrow::Cow;
 use std::sync::OnceLock;
@@ -75,9 +79,13 @@ impl<'a> Block<'a> {
 
 pub(super) struct Expanded<'a> {
     pub raw: Cow<'a, [u8]>,
-    /// The stretches that are known to be measurements, each after where it ends. They ascend.
-    pub measurements: Vec<(usize, Measurements)>,
+    /// The stretches that are known to be measurements. They ascend.
+    pub measurements: Vec<Measurements>,
 }
+
+/// What has been checked so far of each of one pack's stencils.
+#[derive(Default)]
+pub(super) struct Checkers(Vec<Checker>);
 
 /// A pack's stencils. Each is decoded when a frame first needs it.
 #[derive(Debug, Clone, Default)]
@@ -110,15 +118,25 @@ impl Stencils {
         Ok(stencils)
     }
 
-    /// The raw bytes of any frame of their pack.
-    pub fn expand<'a>(&self, stored: &'a [u8], raw_len: usize) -> Result<Expanded<'a>, Invalid> {
+    /// The raw bytes of any frame of their pack. Only with `checkers` is any stretch known to be measurements.
+    pub fn expand<'a>(
+        &self,
+        stored: &'a [u8],
+        raw_len: usize,
+        checkers: Option<&mut Checkers>,
+    ) -> Result<Expanded<'a>, Invalid> {
         if stored.len() == raw_len || stored.first() != Some(&BLOCK_HEAD) {
             return Ok(Expanded { raw: compression::decompress(stored, raw_len)?, measurements: Vec::new() });
         }
         let expand = || {
             let frame = Block::parse(stored).ok().filter(|frame| frame.outline_len <= raw_len)?;
             let (bytes, stencil) = self.stored.get(frame.number)?;
-            stencil.get_or_init(|| Stencil::decode(&Block::parse(bytes).ok()?)).as_ref()?.expand(&frame, raw_len)
+            let stencil = stencil.get_or_init(|| Stencil::decode(&Block::parse(bytes).ok()?)).as_ref()?;
+            let checker = checkers.map(|Checkers(all)| {
+                all.resize_with(self.stored.len(), Checker::default);
+                &mut all[frame.number]
+            });
+            stencil.expand(&frame, raw_len, checker)
         };
         expand().ok_or(Invalid::Compression)
     }
