@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use regex::Regex;
 
 use crate::free_text::Text;
+use crate::remembered::remembered;
 use crate::report::{or_ignore, quoted};
 use crate::table::{self, Field};
 use crate::words::{self, Verdict, listed};
@@ -52,13 +53,13 @@ static SIZE: LazyLock<Regex> = LazyLock::new(|| {
 });
 
 pub(crate) fn is_a_size(code: &str) -> bool {
-    SIZE.is_match(code)
+    remembered!(code, bool, { SIZE.is_match(code) })
 }
 
 /// Refuses a text that names a gauge which is not among `gauges`, since its recall would miss the part.
 /// `name` is what `--ignore` calls it.
 pub(crate) fn check_gauge_in(name: &str, text: &str, gauges: &[&str]) -> Result<(), String> {
-    if !text.contains(char::is_numeric) {
+    if !text.contains(char::is_numeric) || !remembered!(text, bool, GAUGE_CODE.is_match(text)) {
         return Ok(());
     }
     let codes = GAUGE_CODE.captures_iter(text).filter_map(|found| {
@@ -111,6 +112,9 @@ pub(crate) fn check_name(name: &str, text: &str) -> Result<(), String> {
 
 /// A lot is known by a code and its material. Other prose in its place says something else, whatever its words.
 pub(crate) fn check_lot(name: &str, text: &str) -> Result<(), String> {
+    if !text.contains(char::is_whitespace) {
+        return Ok(());
+    }
     let is_a_word =
         |token: &&str| token.chars().filter(|c| c.is_alphabetic()).count() > 1 && !token.contains(char::is_numeric);
     let prose = Vec::from_iter(text.split_whitespace().filter(is_a_word));

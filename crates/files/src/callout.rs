@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use regex::{Captures, Regex};
 
 use crate::number::{self, Decimal, Limits};
+use crate::remembered::remembered;
 use crate::report::{or_ignore, quoted};
 use crate::sheet::Measure;
 use crate::{Options, fits, thousands, units, wording, words};
@@ -235,7 +236,9 @@ pub(crate) fn may_be_two_zones<'a>(text: &str, range: Limits, names: impl IntoIt
 }
 
 pub(crate) fn names_a_roughness(text: &str) -> bool {
-    names_a_zone(text) && !names_a_geometric_zone(text) || words::split(text).iter().any(|word| word == "roughness")
+    remembered!(text, bool, {
+        names_a_zone(text) && !names_a_geometric_zone(text) || words::split(text).iter().any(|word| word == "roughness")
+    })
 }
 
 pub(crate) fn names_a_geometric_zone(text: &str) -> bool {
@@ -243,7 +246,7 @@ pub(crate) fn names_a_geometric_zone(text: &str) -> bool {
 }
 
 pub(crate) fn names_a_zone(text: &str) -> bool {
-    ZONE_NAME.is_match(text)
+    remembered!(text, bool, { ZONE_NAME.is_match(text) })
 }
 
 pub(crate) fn is_a_zone(word: &str) -> bool {
@@ -252,9 +255,11 @@ pub(crate) fn is_a_zone(word: &str) -> bool {
 
 /// The unit of a requirement that is only a nominal, such as `Length 25.0 mm`.
 pub(crate) fn unit_of_nominal(text: &str) -> Option<&'static str> {
-    let text = COUNT.replace_all(text, " ");
-    let unit = units::among_words(&text).find_map(|it| it.1)?;
-    wording::unknown(&text, NUMBER.find(&text)?.range(), true).is_empty().then_some(unit)
+    remembered!(text, Option<&'static str>, {
+        let text = COUNT.replace_all(text, " ");
+        let unit = units::among_words(&text).find_map(|it| it.1)?;
+        wording::unknown(&text, NUMBER.find(&text)?.range(), true).is_empty().then_some(unit)
+    })
 }
 
 /// A number beside these alone is a nominal.
@@ -362,6 +367,7 @@ fn may_differ_in_unit(found: &Captures, text: &str, unit: Option<&str>) -> bool 
 const SIGNS_OF_LIMITS: [char; 9] = ['±', '≤', '≦', '⩽', '≥', '≧', '⩾', '<', '>'];
 
 /// Limits that a name, or a text that is not read for limits, may give.
+#[derive(Clone)]
 pub(crate) enum Named {
     /// As in `Bore 10 ±0.05`, `Wall 1.2 MIN` and `Ra 1.6`.
     Plain(Stated),
@@ -375,8 +381,9 @@ pub(crate) enum Named {
 impl Named {
     /// `read` reads the text as a requirement or not. A code such as `C17-18` or `1.1/1.2` is not read at all.
     pub fn of(text: &str, read: impl Fn(bool) -> Result<Callout, String>) -> Option<Self> {
-        let is_a_code = !text.contains([' ', 'Ø', '⌀']) && !text.contains(SIGNS_OF_LIMITS) && !ROUGHNESS.is_match(text);
-        if is_a_code || !text.contains(char::is_numeric) {
+        let is_a_code =
+            || !text.contains([' ', 'Ø', '⌀']) && !text.contains(SIGNS_OF_LIMITS) && !ROUGHNESS.is_match(text);
+        if remembered!(text, bool, is_a_code() || !text.contains(char::is_numeric)) {
             return None;
         }
         let (lower, has_sign) = (text.to_lowercase(), text.contains('+') || text.contains(SIGNS_OF_LIMITS));
@@ -463,9 +470,13 @@ pub(crate) fn check_each<'a>(
 ) -> Result<(), String> {
     for text in texts.into_iter().filter(|text| !options.ignores(text)) {
         let numbers = |text: &str| Ok(number::parse(&text.replace(',', ".")));
-        let Some(named) = Named::of(text, |is_requirement| read(text, is_requirement, &numbers, options)) else {
-            continue;
+        let under = |options: &Options| Named::of(text, |is_requirement| read(text, is_requirement, &numbers, options));
+        // An option can only make its limits sure.
+        let named = match remembered!(text, Option<Named>, under(&Options::default())) {
+            Some(_) if !options.ignore.is_empty() => under(options),
+            named => named,
         };
+        let Some(named) = named else { continue };
         if matter(&named) || thousands::check_words(text, '.').is_err() && matter(&Named::Unreadable) {
             return Err(named.refusal(text));
         }

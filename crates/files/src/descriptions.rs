@@ -4,8 +4,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use crate::number::Limits;
+use crate::number::{Decimal, Limits};
 use crate::sheet::{Measure, Origin};
+use crate::text_map::{TextNumber, TextNumbers};
 use crate::{phrases, words};
 
 /// Only the commonest words are searched for abbreviations.
@@ -21,7 +22,7 @@ fn abbreviates(short: &str, word: &str) -> bool {
 }
 
 /// A part number, a characteristic, a feature and limits.
-type Subject = (Option<String>, String, Option<String>, String);
+type Subject = ([Option<TextNumber>; 3], [Option<Decimal>; 2]);
 
 pub(crate) struct Described {
     pub line: usize,
@@ -30,13 +31,13 @@ pub(crate) struct Described {
 }
 
 #[derive(Default)]
-pub(crate) struct Descriptions(HashMap<Subject, Vec<Described>>);
+pub(crate) struct Descriptions(foldhash::HashMap<Subject, Vec<Described>>, TextNumbers);
 
 impl Descriptions {
     pub fn add(&mut self, origin: Origin, part: usize, result: Measure, text: &str) {
         let Limits { lower, upper } = result.limits;
-        let (characteristic, owned) = (result.characteristic.to_owned(), |it: Option<&str>| it.map(str::to_owned));
-        let subject = (owned(origin.number), characteristic, owned(result.feature), format!("{lower:?} {upper:?}"));
+        let names = [origin.number, Some(result.characteristic), result.feature].map(|name| self.1.of_any(name));
+        let subject = (names, [lower, upper]);
         self.0.entry(subject).or_default().push(Described { line: origin.line, part, text: text.to_owned() });
     }
 

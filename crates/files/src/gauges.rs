@@ -1,5 +1,6 @@
 //! The gauges that a text names. A recall finds only a gauge's exact name.
 
+use crate::remembered::remembered;
 use crate::report::quoted;
 use crate::{GaugeList, Options, asides, kept, phrases, words};
 
@@ -96,6 +97,15 @@ fn unformatted(name: &str) -> Option<&str> {
 
 /// Each gauge that the texts name, once.
 pub(crate) fn all<'a>(texts: &[&'a str], options: &Options) -> Result<Vec<&'a str>, String> {
+    // No option changes a text that is plainly one gauge.
+    let is_one = |text| remembered!(text, bool, list_all(&[text], &Options::default()).is_ok_and(|all| all == [text]));
+    match texts {
+        [text] if is_one(text) => Ok(vec![text]),
+        _ => list_all(texts, options),
+    }
+}
+
+fn list_all<'a>(texts: &[&'a str], options: &Options) -> Result<Vec<&'a str>, String> {
     let mut gauges = Vec::new();
     for &text in texts {
         if words::is_ditto(text) || text.to_lowercase().starts_with("see ") {
@@ -127,4 +137,16 @@ pub(crate) fn all<'a>(texts: &[&'a str], options: &Options) -> Result<Vec<&'a st
         }
     }
     Ok(gauges)
+}
+
+#[test]
+fn a_text_that_is_plainly_one_gauge_is_that_under_every_option() {
+    let pieces = ["", "G-3", "Mic", "1042", "1042.0", "150 mm", "M8-6H", " ", ", ", "/", " and ", "see ", "#", "\n"];
+    let texts = pieces.iter().flat_map(|a| pieces.iter().flat_map(move |b| pieces.map(|c| [*a, *b, c].concat())));
+    for text in texts {
+        for gauge_list in [None, Some(GaugeList::One), Some(GaugeList::Several)] {
+            let options = Options { gauge_list, ..Options::default() };
+            assert_eq!(all(&[&text], &options), list_all(&[&text], &options));
+        }
+    }
 }

@@ -25,12 +25,14 @@ mod phrases;
 mod plan;
 mod qif;
 mod remarks;
+mod remembered;
 mod report;
 mod sheet;
 mod skim;
 mod sought;
 mod table;
 mod text;
+mod text_map;
 mod thousands;
 mod time;
 mod trouble;
@@ -100,6 +102,10 @@ impl Patches {
 
 /// Converts JSON Lines, CSV, QIF results or Q-DAS DFQ.
 pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> Result<Patches, Error> {
+    remembered::while_reading(|| convert_results(name, bytes, options, beside))
+}
+
+fn convert_results(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> Result<Patches, Error> {
     let mut failing = BTreeSet::new();
     let mut convert = || {
         let text = text::decode(name, bytes, options)?;
@@ -160,5 +166,5 @@ pub fn plan(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> Resu
         };
         Plan::new(name, stated, warnings)
     };
-    convert().map_err(|error| error.in_file(name))
+    remembered::while_reading(convert).map_err(|error| error.in_file(name))
 }

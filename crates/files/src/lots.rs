@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use regex::Regex;
 use twinlaw_history::entry::limits::MAX_FIELD_TEXT_BYTES;
 
+use crate::remembered::remembered;
 use crate::report::quoted;
 use crate::{Options, kept, words};
 
@@ -139,6 +140,15 @@ fn unformatted(text: &str) -> Option<String> {
 
 /// Each name but the text itself. An error goes after the field's name.
 pub(crate) fn further_names(name: &str, text: &str, options: &Options) -> Result<Vec<String>, String> {
+    // An option can only take a range away.
+    let has_none = || list_further_names(name, text, &Options::default()) == Ok(Vec::new());
+    if remembered!(&[name, "=", text].concat(), bool, has_none()) {
+        return Ok(Vec::new());
+    }
+    list_further_names(name, text, options)
+}
+
+fn list_further_names(name: &str, text: &str, options: &Options) -> Result<Vec<String>, String> {
     let mut names = Vec::new();
     for piece in pieces(text).into_iter().map(without_its_heading) {
         let range = in_range(name, piece, options)?;
@@ -153,4 +163,16 @@ pub(crate) fn further_names(name: &str, text: &str, options: &Options) -> Result
     let headed = pieces(text).into_iter().filter(|&it| it != without_its_heading(it)).flat_map(listed_in);
     names.extend(headed.map(str::to_owned).chain(unformatted(text)).filter(|it| it != text));
     Ok(names)
+}
+
+#[test]
+fn a_text_with_no_further_names_has_none_whatever_is_ignored() {
+    let pieces = ["", "H-8", "H-10", "4710", "4712", "9999", "3", "Lot ", "-", " to ", ", ", "/", ".0"];
+    let texts = pieces.iter().flat_map(|a| pieces.iter().flat_map(move |b| pieces.map(|c| [*a, *b, c].concat())));
+    let options = Options { ignore: vec!["lot range".into(), "cavity range".into()], ..Options::default() };
+    for text in texts {
+        for name in [kept::LOT, kept::CAVITY, kept::HEAT] {
+            assert_eq!(further_names(name, &text, &options), list_further_names(name, &text, &options));
+        }
+    }
 }

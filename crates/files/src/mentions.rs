@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use regex::Regex;
 
 use crate::kept::{self, Kept};
+use crate::remembered::remembered;
 use crate::words::{self, listed};
 use crate::{Options, lots, table, units};
 
@@ -139,8 +140,16 @@ fn range_from<'a>(
     (is_a_range && is_a_code).then_some((range, rest))
 }
 
+/// Whether a text has any word that may state a field.
+pub(crate) fn may_be_in(text: &str) -> bool {
+    remembered!(text, bool, MENTION.is_match(text))
+}
+
 /// What a text states. A name comes with its `label`, which may be empty.
 fn all_in(label: Option<&str>, text: &str, options: &Options) -> Vec<Kept> {
+    if !may_be_in(text) {
+        return Vec::new();
+    }
     let (mut all, mut from) = (Vec::new(), 0);
     while let Some(found) = MENTION.captures_at(text, from) {
         let [heading, code] = ["heading", "code"].map(|name| found.name(name).expect("it is in each match"));

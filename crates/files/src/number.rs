@@ -8,6 +8,24 @@ pub(crate) use twinlaw_history::entry::Decimal;
 
 /// Reads `12.50`, `.5`, `5.` or `1.250E+0001`. Every digit is kept: an exponent only moves the point.
 pub(crate) fn parse(text: &str) -> Option<Decimal> {
+    parse_plain(text, b'.').or_else(|| parse_any(text))
+}
+
+/// Quickly reads up to 18 digits that may have a minus before them and one `mark` among them.
+pub(crate) fn parse_plain(text: &str, mark: u8) -> Option<Decimal> {
+    let digits = Some(text.strip_prefix('-').unwrap_or(text)).filter(|digits| digits.len() <= 18)?;
+    let (mut size, mut scale, mut has_digits) = (0_i64, None, false);
+    for (at, byte) in digits.bytes().enumerate() {
+        match byte {
+            b'0'..=b'9' => (size, has_digits) = (10 * size + i64::from(byte - b'0'), true),
+            _ if byte == mark && scale.is_none() => scale = Some((digits.len() - at - 1) as u8),
+            _ => return None,
+        }
+    }
+    Decimal::new(if digits.len() < text.len() { -size } else { size }.into(), scale.unwrap_or(0)).filter(|_| has_digits)
+}
+
+fn parse_any(text: &str) -> Option<Decimal> {
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     if !fraction.bytes().all(|byte| byte.is_ascii_digit()) {
@@ -80,7 +98,10 @@ pub(crate) fn percent(share: Decimal, whole: Decimal) -> Result<Decimal, String>
 
 /// Serializes a decimal or a verdict as a string.
 pub(crate) fn as_text<S: Serializer>(value: &Option<impl Display>, serializer: S) -> Result<S::Ok, S::Error> {
-    value.as_ref().map(ToString::to_string).serialize(serializer)
+    match value {
+        Some(value) => serializer.collect_str(value),
+        None => serializer.serialize_none(),
+    }
 }
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Serialize)]

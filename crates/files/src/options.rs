@@ -6,6 +6,7 @@ use jiff::fmt::strtime;
 use jiff::tz::Offset;
 use serde::{Deserialize, Deserializer};
 
+use crate::remembered::remembered;
 use crate::report::quoted;
 use crate::table::{self, Field};
 use crate::{Loading, time};
@@ -57,12 +58,18 @@ impl Options {
     }
 
     pub(crate) fn ignores(&self, name: &str) -> bool {
+        if self.ignore.is_empty() {
+            return false;
+        }
+        let lower_case = name.trim().to_lowercase();
         // A refusal shows only the start of a long text, with its control characters escaped.
-        let is_shown_as = |ignored: &str| quoted(name.trim()).trim_end_matches('.') == format!("\"{ignored}\"");
+        let shown = remembered!(name, String, quoted(name.trim()));
+        let shown = shown.trim_end_matches('.').strip_prefix('"').and_then(|it| it.strip_suffix('"'));
+        let is_shown_as = |ignored: &str| shown == Some(ignored);
         self.ignore.iter().any(|ignored| {
-            ignored.trim().to_lowercase() == name.trim().to_lowercase()
+            ignored.trim().to_lowercase() == lower_case
                 || is_shown_as(ignored)
-                || is_shown_as(&ignored.replace('"', "\\\""))
+                || ignored.contains('"') && is_shown_as(&ignored.replace('"', "\\\""))
         })
     }
 

@@ -71,8 +71,15 @@ pub(crate) struct InDoubt {
 
 /// What is filled in is not searched again.
 pub(crate) fn filled_in(pattern: &str, serial: Option<&str>, number: Option<&str>) -> String {
-    let pieces = pattern.split(SERIAL).map(|piece| piece.replace(NUMBER, number.unwrap_or_default()));
-    pieces.collect::<Vec<_>>().join(serial.unwrap_or_default())
+    let (mut name, mut rest) = (String::with_capacity(64), pattern);
+    while let Some(at) = rest.find('{') {
+        name.push_str(&rest[..at]);
+        let fillings = [(SERIAL, serial), (NUMBER, number)];
+        let (mark, text) = fillings.into_iter().find(|it| rest[at..].starts_with(it.0)).unwrap_or(("{", Some("{")));
+        name.push_str(text.unwrap_or_default());
+        rest = &rest[at + mark.len()..];
+    }
+    name + rest
 }
 
 /// What stands before the serial. `PN-7/SN-12` ends with the serial `12` or `SN-12`, but not with `2`, and nor does
@@ -138,18 +145,24 @@ pub(crate) fn other_part(line: usize, what: &str, text: &str, name: &str) -> Err
 pub(crate) struct Parts {
     /// Each part with the line where it first stands, in the file's order.
     listed: Vec<(Part, usize)>,
-    indexes: HashMap<Part, usize>,
+    indexes: foldhash::HashMap<Part, usize>,
+    /// The index that was last asked for.
+    latest: usize,
     /// The part numbers that the file has without saying whose they are. A part with none must be of one of them.
     pub designs: Vec<(usize, String)>,
 }
 
 impl Parts {
     pub fn index(&mut self, line: usize, serial: Option<&str>, number: Option<&str>) -> usize {
-        let part = Part { serial: serial.map(str::to_owned), number: number.map(str::to_owned) };
-        *self.indexes.entry(part).or_insert_with_key(|part| {
-            self.listed.push((part.clone(), line));
-            self.listed.len() - 1
-        })
+        let is_it = |(part, _): &(Part, _)| (part.serial.as_deref(), part.number.as_deref()) == (serial, number);
+        if !self.listed.get(self.latest).is_some_and(is_it) {
+            let part = Part { serial: serial.map(str::to_owned), number: number.map(str::to_owned) };
+            self.latest = *self.indexes.entry(part).or_insert_with_key(|part| {
+                self.listed.push((part.clone(), line));
+                self.listed.len() - 1
+            });
+        }
+        self.latest
     }
 
     pub fn has_serial(&self, serial: &str) -> bool {

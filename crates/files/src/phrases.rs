@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 use regex::{Captures, Regex};
 
 use crate::callout::{self, Callout};
+use crate::remembered::remembered;
 use crate::sheet::Measure;
 use crate::{Options, number, trouble, words};
 
@@ -236,12 +237,14 @@ pub(crate) fn is_harmless(text: &str, beside: Measure) -> bool {
 
 /// The same for text with no label, which may also name the report and whose it is.
 pub(crate) fn is_a_title(text: &str) -> bool {
-    let is_a_word = |word: &String| [WORDS[0].1, EXTENTS].iter().any(|list| words::listed(list, word));
-    let is_a_name = |name: &str| !trouble::may_be_a_statement(name) && !words::split(name).iter().any(is_a_word);
-    let named = PROPER_NAME.captures(text).filter(|found| is_a_name(&found["name"]));
-    let rest = if named.is_some() { PROPER_NAME.replace(text, "$paper") } else { text.into() };
-    let rest = rest.trim_matches(|c: char| c.is_whitespace() || "-=*#_".contains(c));
-    TITLE.is_match(&tokens(rest, Measure::default()).replace(": ", "; "))
+    remembered!(text, bool, {
+        let is_a_word = |word: &String| [WORDS[0].1, EXTENTS].iter().any(|list| words::listed(list, word));
+        let is_a_name = |name: &str| !trouble::may_be_a_statement(name) && !words::split(name).iter().any(is_a_word);
+        let named = PROPER_NAME.captures(text).filter(|found| is_a_name(&found["name"]));
+        let rest = if named.is_some() { PROPER_NAME.replace(text, "$paper") } else { text.into() };
+        let rest = rest.trim_matches(|c: char| c.is_whitespace() || "-=*#_".contains(c));
+        TITLE.is_match(&tokens(rest, Measure::default()).replace(": ", "; "))
+    })
 }
 
 /// Whether the text is only places, codes and numbers, as the name of a characteristic may be.
@@ -254,5 +257,5 @@ pub(crate) fn is_a_callout(text: &str) -> bool {
 /// Whether the text is a thread, such as `1/4-20 UNC-2B`, and has no other number.
 pub(crate) fn is_a_thread(text: &str) -> bool {
     let has_pitch = text.contains('-') && text.contains(char::is_alphabetic);
-    has_pitch && tokens(text, Measure::default()).matches(char::is_uppercase).eq(["H"])
+    has_pitch && remembered!(text, bool, tokens(text, Measure::default()).matches(char::is_uppercase).eq(["H"]))
 }

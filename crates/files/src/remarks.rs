@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use regex::{Captures, Regex};
 
 use crate::number::{self, Decimal, Limits};
+use crate::remembered::remembered;
 use crate::sheet::Measure;
 use crate::words::{self, TROUBLE, listed};
 
@@ -35,14 +36,17 @@ static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
 /// Whether a description reports a bad state, as `cracked` and `crack found` do. Most name a check or make a demand, as
 /// `Crack test`, `must not be cracked` and `sharp edges broken` do.
 pub(crate) fn reports_trouble(text: &str) -> bool {
-    text.split([',', ';', '.', '\n']).any(|clause| {
-        let words = words::split(clause);
-        let has = |list| words.iter().any(|word| listed(list, word));
-        let is_about_edges = |word: &String| word.starts_with("edge") || word.starts_with("corner");
-        let is_demand = words.iter().any(|word| listed(DEMANDS, word) && (!is_about_edges(word) || has("broken")));
-        let is_demand = is_demand && !words.windows(2).any(|pair| pair[0] == "no" && number::parse(&pair[1]).is_some());
-        !is_demand && (has(STATES) || has(FINDINGS) && words.iter().any(|word| is_defect(word)))
-    }) && !is_a_list_of_what_must_not_be(text)
+    remembered!(text, bool, {
+        text.split([',', ';', '.', '\n']).any(|clause| {
+            let words = words::split(clause);
+            let has = |list| words.iter().any(|word| listed(list, word));
+            let is_about_edges = |word: &String| word.starts_with("edge") || word.starts_with("corner");
+            let is_demand = words.iter().any(|word| listed(DEMANDS, word) && (!is_about_edges(word) || has("broken")));
+            let is_demand =
+                is_demand && !words.windows(2).any(|pair| pair[0] == "no" && number::parse(&pair[1]).is_some());
+            !is_demand && (has(STATES) || has(FINDINGS) && words.iter().any(|word| is_defect(word)))
+        }) && !is_a_list_of_what_must_not_be(text)
+    })
 }
 
 /// As in `No cracked, chipped or missing teeth`, whose first word governs the rest.
@@ -61,11 +65,13 @@ fn is_defect(word: &str) -> bool {
 
 /// Whether the text demands that there be none of some defect, and gives no number that a value could be about.
 pub(crate) fn demands_none(text: &str) -> bool {
-    let words = words::split(text);
-    words.iter().any(|word| listed("no none zero without free absence keine", word))
-        && words.iter().any(|word| is_defect(word))
-        && !words.windows(2).any(|pair| pair[0] == "no" && pair[1] == "of")
-        && !text.contains(char::is_numeric)
+    remembered!(text, bool, {
+        let words = words::split(text);
+        words.iter().any(|word| listed("no none zero without free absence keine", word))
+            && words.iter().any(|word| is_defect(word))
+            && !words.windows(2).any(|pair| pair[0] == "no" && pair[1] == "of")
+            && !text.contains(char::is_numeric)
+    })
 }
 
 /// A measured value in a remark that the limits fail. With no limits, any but the recorded one, since a plan may fail it.

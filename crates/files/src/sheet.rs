@@ -1,7 +1,8 @@
 //! Where each format's reader puts its results, and how they become patches.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::BTreeSet;
 
+use foldhash::{HashMap, HashSet};
 use serde::Serialize;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 
@@ -11,6 +12,7 @@ use crate::number::{Decimal, Limits, as_text};
 use crate::parts::{InDoubt, Parts};
 use crate::report::{Warnings, quoted};
 use crate::sought::{Mark, Sought};
+use crate::text_map::{TextNumber, TextNumbers};
 use crate::time::{Times, When};
 use crate::words::Verdict;
 use crate::{
@@ -113,17 +115,21 @@ struct Row {
 }
 
 impl Row {
-    fn up_to_source(&self, parts: &[String], at: Option<&str>, until: Option<&str>) -> String {
-        let Self { kind, part, fields, .. } = self;
-        let at = at.map(|at| format!(",\"at\":\"{at}\"")).unwrap_or_default();
-        let until =
-            until.filter(|_| self.has_a_gauge).map(|until| format!(",\"until\":\"{until}\"")).unwrap_or_default();
-        format!("{{\"kind\":\"{kind}\",\"part\":{},{fields}{at}{until},\"source\":", parts[*part])
-    }
-
-    /// The line, and a time that does not give its own offset.
-    fn place(&self, local: Option<&str>) -> String {
-        local.map_or_else(|| self.line.to_string(), |time| format!("{} ({time})", self.line))
+    /// `local` is a time that does not give its own offset.
+    fn write(
+        &self,
+        out: &mut String,
+        parts: &[String],
+        [at, until]: [Option<&str>; 2],
+        (file, local): (&str, Option<&str>),
+    ) {
+        out.extend(["{\"kind\":\"", self.kind, "\",\"part\":", &parts[self.part], ",", &self.fields]);
+        out.extend(at.into_iter().flat_map(|at| [",\"at\":\"", at, "\""]));
+        out.extend(until.filter(|_| self.has_a_gauge).into_iter().flat_map(|until| [",\"until\":\"", until, "\""]));
+        let line = self.line.to_string();
+        let source =
+            local.map_or_else(|| [file, ":", &line].concat(), |time| [file, ":", &line, " (", time, ")"].concat());
+        out.extend([",\"source\":", &json(&source), "}\n"]);
     }
 }
 
@@ -151,8 +157,10 @@ pub(crate) struct Sheet<'a> {
     is_recorded: bool,
     pub parts: Parts,
     /// How many results each part, characteristic and feature has had.
-    repeats: HashMap<(usize, String, Option<String>), usize>,
-    measured: HashSet<(usize, String)>,
+    repeats: HashMap<(usize, TextNumber, Option<TextNumber>), usize>,
+    measured: HashSet<(usize, TextNumber)>,
+    /// Of the characteristics and features in those two.
+    names: TextNumbers,
     /// The line, part and characteristic of each row that has no result.
     blanks: Vec<(usize, usize, String)>,
     /// The same for those that the file marks as empty.
@@ -189,6 +197,7 @@ impl<'a> Sheet<'a> {
             parts,
             repeats,
             measured,
+            names: TextNumbers::default(),
             blanks,
             empties: Vec::new(),
             size_bytes,
@@ -203,17 +212,17 @@ impl<'a> Sheet<'a> {
     pub fn keep(&mut self, line: usize, all: impl IntoIterator<Item = Kept>) -> Result<Option<FieldsId>, Error> {
         let all = Vec::from_iter(all);
         let sought = kept::sought(&all, self.options).map_err(|cause| Error::at(line, cause))?;
-        let fields = kept::fields(all).map_err(|cause| Error::at(line, cause))?;
+        let fields = kept::named_fields(all).map_err(|cause| Error::at(line, cause))?;
         if fields.is_empty() {
             return Ok(None);
         }
-        let text = format!(",\"fields\":{}", json(&fields));
+        let text = [",\"fields\":", &json(&fields)].concat();
         self.taken_bytes += text.len();
         if self.taken_bytes > MAX_KEPT_BYTES {
             return Err(too_large(line, MAX_JSON_LINES_BYTES));
         }
         let placed = |mark: Mark| {
-            let is_a_field = fields.get(mark.0) == Some(&mark.1);
+            let is_a_field = fields.get(mark.0).is_some_and(|kept| kept.text == mark.1);
             (mark, is_a_field)
         };
         let kept = (text, sought.into_iter().map(placed).collect());
@@ -230,7 +239,7 @@ impl<'a> Sheet<'a> {
     pub fn measure(&mut self, origin: Origin, text: Option<&str>, measure: Measure) -> Result<Option<String>, Error> {
         let part = self.part_index(origin)?;
         let number = measure.sample.is_none().then(|| {
-            let key = (part, measure.characteristic.to_owned(), measure.feature.map(str::to_owned));
+            let key = (part, self.names.of(measure.characteristic), self.names.of_any(measure.feature));
             *self.repeats.entry(key).and_modify(|count| *count += 1).or_insert(1)
         });
         self.number = number;
@@ -271,7 +280,7 @@ impl<'a> Sheet<'a> {
             _ => {}
         }
         self.failing.extend(measure.fails().then_some(origin.line));
-        self.measured.insert((part, measure.characteristic.to_owned()));
+        self.measured.insert((part, self.names.of(measure.characteristic)));
         let gauges = gauges::all(measure.gauges, self.options).map_err(|cause| Error::at(origin.line, cause))?;
         check_names(origin.line, gauges.iter().copied().map(Some))?;
         if gauges.len() > 1 {
@@ -324,7 +333,8 @@ impl<'a> Sheet<'a> {
 
     fn note_what_is_sought(&mut self) {
         for ((line, part, (name, text)), when) in std::mem::take(&mut self.sought).left_over() {
-            let note = serde_json::json!({"text": format!("the file gives the {name} {text}"), "fields": {name: text}});
+            let note =
+                serde_json::json!({"text": format!("the file gives the {name} {text}"), "fields": {name: &*text}});
             self.notes.push((Row { line, kind: "note", part, fields: fields(&note), has_a_gauge: false }, when, None));
         }
     }
@@ -340,10 +350,9 @@ impl<'a> Sheet<'a> {
     fn settle_blanks(&mut self) {
         for (line, part, characteristic) in std::mem::take(&mut self.blanks) {
             let text = format!("{} has no value or verdict", quoted(&characteristic));
-            let key = (part, characteristic);
-            if self.measured.contains(&key) {
+            if self.measured.contains(&(part, self.names.of(&characteristic))) {
                 self.warnings.at(line, format_args!("flagged as {NOT_MEASURED}: {text}"));
-                let fields = flag_fields(NOT_MEASURED, Some(&key.1), &text);
+                let fields = flag_fields(NOT_MEASURED, Some(&characteristic), &text);
                 self.rows.push((Row { line, kind: "flag", part, fields, has_a_gauge: false }, None, None));
             } else {
                 self.warnings.at(line, format_args!("{text}, and is not recorded"));
@@ -366,7 +375,7 @@ impl<'a> Sheet<'a> {
     pub fn skip(&mut self, origin: Origin, of: Measure, places: usize) -> Result<(), Error> {
         if places > 0 && of.sample.is_none() {
             let part = self.part_index(origin)?;
-            let key = (part, of.characteristic.to_owned(), of.feature.map(str::to_owned));
+            let key = (part, self.names.of(of.characteristic), self.names.of_any(of.feature));
             *self.repeats.entry(key).or_default() += places;
         }
         Ok(())
@@ -404,7 +413,7 @@ impl<'a> Sheet<'a> {
     /// Adds a patch with these `fields`, which are JSON.
     fn push(&mut self, origin: Origin, kind: &'static str, mut fields: String) -> Result<(), Error> {
         let part = self.part_index(origin)?;
-        fields.extend(origin.by.map(|by| format!(",\"by\":{}", json(&by))));
+        origin.by.inspect(|by| fields.extend([",\"by\":", &json(by)]));
         self.size_bytes += fields.len() + origin.serial.map_or(0, str::len);
         self.seek(origin, part, true);
         let kept = origin.fields.map_or("", |id| &self.kept[id.0].0);
@@ -439,7 +448,8 @@ impl<'a> Sheet<'a> {
             |(line, part, characteristic): (_, usize, _)| EmptyRow { line, part: names[part].clone(), characteristic };
         let empty_rows = empty_rows.into_iter().map(empty_row).collect();
         let times = self.times.settle(self.options)?;
-        let (mut out, mut places) = (String::new(), Vec::new());
+        let size_bytes = (self.size_bytes + 128 * self.rows.len()).min(MAX_FILE_BYTES) + self.kept_bytes;
+        let (mut out, mut places) = (String::with_capacity(size_bytes), Vec::with_capacity(self.rows.len()));
         for (row, when, number) in self.rows {
             let dated = when.map(|when| times.get(when));
             let clock = match when.filter(|_| dated.is_some_and(|it| it.has_time_of_day)) {
@@ -452,11 +462,7 @@ impl<'a> Sheet<'a> {
             check_names(row.line, [local])?;
             // A value with no `at` would count as measured just now.
             let at = dated.and_then(|it| it.at.as_deref()).or((row.kind == "measure").then_some("unknown"));
-            out.extend([
-                &row.up_to_source(&parts, at, dated.and_then(|it| it.until.as_deref())),
-                &json(&format!("{file}:{}", row.place(local))),
-                "}\n",
-            ]);
+            row.write(&mut out, &parts, [at, dated.and_then(|it| it.until.as_deref())], (file, local));
             if out.len() > MAX_FILE_BYTES + self.kept_bytes {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }
@@ -482,7 +488,9 @@ fn check_names<'a>(line: usize, names: impl IntoIterator<Item = Option<&'a str>>
 
 /// The names that are there, with `/` between them.
 pub(crate) fn joined<'a>(names: impl IntoIterator<Item = Option<&'a str>>) -> Option<String> {
-    Some(names.into_iter().flatten().collect::<Vec<_>>().join("/")).filter(|text| !text.is_empty())
+    let mut names = names.into_iter().flatten();
+    let first = names.next()?.to_owned();
+    Some(names.fold(first, |all, name| all + "/" + name)).filter(|text| !text.is_empty())
 }
 
 /// An object's JSON without its braces.

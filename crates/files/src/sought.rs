@@ -2,12 +2,12 @@
 //!
 //! A patch has one text for a name, and a row with no result gives no patch. Whatever is left over gets a note of its own.
 
-use std::collections::HashMap;
+use foldhash::HashMap;
 
 use crate::time::When;
 
 /// A field's name and text.
-pub(crate) type Mark = (&'static str, String);
+pub(crate) type Mark = (&'static str, std::rc::Rc<str>);
 
 /// Its line and its time.
 type Row = (usize, Option<When>);

@@ -4,6 +4,9 @@ use crate::report::quoted;
 
 /// Whether the text is digits in groups of three, such as `-12,345,678`.
 pub(crate) fn is_grouped(text: &str, separator: char) -> bool {
+    if text.len() < 5 || text.as_bytes()[text.len() - 4].is_ascii_digit() {
+        return false;
+    }
     let mut groups = text.trim_start_matches(['+', '-', '−']).split(separator);
     let digits = |group: &str| group.bytes().all(|byte| byte.is_ascii_digit());
     let first = groups.next().unwrap_or_default();

@@ -3,15 +3,19 @@
 //! A time is a span. A value follows the end of its gauge's recall only if the earliest instant that its file can mean does.
 //! It is older than the recall only if the latest is.
 
-use std::collections::HashMap;
+use std::ops::Range;
+use std::rc::Rc;
 use std::sync::LazyLock;
 
+use foldhash::HashMap;
 use jiff::civil::{Date, Time};
 use jiff::tz::{Offset, TimeZone};
 use jiff::{SignedDuration, Timestamp};
-use regex::{Captures, Regex};
+use regex::Regex;
 
+use crate::remembered::remembered;
 use crate::report::{or_ignore, quoted};
+use crate::text_map::{TextNumber, TextNumbers};
 use crate::{DateOrder, Error, Options, UtcOffset, words};
 
 /// How far a measuring machine's clock may be ahead of this one.
@@ -33,6 +37,42 @@ static CLOCK: LazyLock<Regex> = LazyLock::new(|| {
     let zone = format!(r"{name}\s*(?:(?<zh>[+-][0-9]{{2}}):?(?<zm>[0-9]{{2}})?)?");
     Regex::new(&format!(r"(?i){clock}\s*(?:(?<half>[ap])\.?m\.?)?\s*{zone}(?:\s|$)")).expect("the pattern is fixed")
 });
+
+/// The first match of [`CLOCK`] in a text.
+struct FoundClock<'t> {
+    text: &'t str,
+    /// Where each named group is. The whole match is first, and has an empty name.
+    groups: Rc<[(&'static str, Range<usize>)]>,
+}
+
+impl<'t> FoundClock<'t> {
+    fn in_text(text: &'t str) -> Option<Self> {
+        // The pattern takes all digits alike, so a file's times need only a few searches.
+        let shape = String::from_utf8(text.bytes().map(|it| if it.is_ascii_digit() { b'0' } else { it }).collect());
+        let shape = shape.expect("only ASCII has changed");
+        let search = || {
+            let found = CLOCK.captures(&shape)?;
+            let named = CLOCK.capture_names().flatten().filter_map(|name| Some((name, found.name(name)?.range())));
+            Some([("", found.get_match().range())].into_iter().chain(named).collect())
+        };
+        Some(FoundClock { text, groups: remembered!(&shape, Option<Rc<[(&'static str, Range<usize>)]>>, search())? })
+    }
+
+    fn name(&self, name: &str) -> Option<&'t str> {
+        self.groups.iter().find(|group| group.0 == name).map(|group| &self.text[group.1.clone()])
+    }
+
+    /// The text before the match, and that after it.
+    fn around(&self) -> [&'t str; 2] {
+        [&self.text[..self.groups[0].1.start], &self.text[self.groups[0].1.end..]]
+    }
+
+    /// The text, with a space in place of the match.
+    fn rest(&self) -> String {
+        self.around().join(" ")
+    }
+}
+
 /// `20260302`, or `20260302T070509`.
 static PACKED: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r"^((?:19|20)[0-9]{2})([0-9]{2})([0-9]{2})(?:[T _-]?([0-9]{2})([0-9]{2})([0-9]{2})?(Z?))?$";
@@ -109,7 +149,7 @@ struct Written {
 
 impl Written {
     fn parse(text: &str) -> Option<Self> {
-        if let Some(found) = PACKED.captures(text) {
+        if let Some(found) = PACKED.is_match(text).then(|| PACKED.captures(text)).flatten() {
             let form = match (found.get(4), found.get(6)) {
                 (None, _) => "$1-$2-$3",
                 (_, None) => "$1-$2-$3 $4:$5$7",
@@ -117,10 +157,10 @@ impl Written {
             };
             return Self::parse(&PACKED.replace(text, form));
         }
-        let found = CLOCK.captures(text);
+        let found = FoundClock::in_text(text);
         let clock = found.as_ref().map_or(Some(None), |found| clock(found).map(Some))?;
-        let rest = CLOCK.replace(text, " ");
-        let rest = JOINED.replace(rest.trim(), "$1 $2 $3");
+        let rest = found.as_ref().map_or_else(|| text.to_owned(), FoundClock::rest);
+        let rest = remembered!(&rest, String, JOINED.replace(rest.trim(), "$1 $2 $3").into_owned());
         let rest = rest.trim();
         let days = if rest.is_empty() { Vec::new() } else { Some(days(rest)?).filter(|days| !days.is_empty())? };
         Some(Self {
@@ -129,7 +169,7 @@ impl Written {
             shared_zone: found
                 .as_ref()
                 .filter(|it| it.name("zh").is_none())
-                .and_then(|it| Some(it.name("name")?.as_str().into())),
+                .and_then(|it| Some(it.name("name")?.into())),
             has_seconds: found.is_some_and(|found| found.name("s").is_some()),
             has_dots: rest.trim_start_matches(|c: char| !c.is_numeric()).contains('.') && !rest.contains(['/', '-']),
         })
@@ -149,24 +189,29 @@ fn hours_ahead(zone: &str) -> i8 {
 
 /// The text without its time of day, unless that is all of it.
 pub(crate) fn day_of(text: &str) -> Option<String> {
-    crate::text::filled(&CLOCK.replace(text, " ")).map(str::to_owned)
+    let rest = FoundClock::in_text(text).map(|found| found.rest());
+    crate::text::filled(rest.as_deref().unwrap_or(text)).map(str::to_owned)
+}
+
+pub(crate) fn has_day(text: &str) -> bool {
+    FoundClock::in_text(text).map_or([text, ""], |found| found.around()).iter().any(|it| !it.trim().is_empty())
 }
 
 pub(crate) fn has_clock(text: &str) -> bool {
-    CLOCK.is_match(text)
+    FoundClock::in_text(text).is_some()
 }
 
-fn clock(found: &Captures) -> Option<(Time, Option<Offset>)> {
-    let number = |name| found.name(name).map_or(Some(0), |digits| digits.as_str().parse::<i8>().ok());
-    let hour = match found.name("half").map(|half| half.as_str().eq_ignore_ascii_case("p")) {
+fn clock(found: &FoundClock) -> Option<(Time, Option<Offset>)> {
+    let number = |name| found.name(name).map_or(Some(0), |digits| digits.parse::<i8>().ok());
+    let hour = match found.name("half").map(|half| half.eq_ignore_ascii_case("p")) {
         Some(is_late) => Some(number("h")?).filter(|&hour| hour <= 12)? % 12 + 12 * i8::from(is_late),
         None => number("h")?,
     };
-    let nanoseconds = format!("{:0<9}", found.name("part").map_or("", |part| part.as_str())).parse().ok()?;
+    let nanoseconds = found.name("part").map_or(Some(0), |part| format!("{part:0<9}").parse().ok())?;
     let offset = match found.name("zh") {
         Some(hours) => {
             let seconds = i32::from(number("zh")?.abs()) * 3600 + i32::from(number("zm")?) * 60;
-            let (is_behind, all) = (hours.as_str().starts_with('-'), found.get_match().as_str());
+            let (is_behind, all) = (hours.starts_with('-'), found.name("")?);
             // `13:00-15:30` and `22:00-06:00` may say from when until when.
             let is_bare =
                 !all.starts_with(['T', 't']) && ["s", "utc", "name"].iter().all(|it| found.name(it).is_none());
@@ -175,43 +220,46 @@ fn clock(found: &Captures) -> Option<(Time, Option<Offset>)> {
             }
             Some(Offset::from_seconds(if is_behind { -seconds } else { seconds }).ok()?)
         }
-        None => found.name("utc").map(|zone| jiff::tz::offset(hours_ahead(zone.as_str()))),
+        None => found.name("utc").map(|zone| jiff::tz::offset(hours_ahead(zone))),
     };
     Some((Time::new(hour, number("m")?, number("s")?, nanoseconds).ok()?, offset))
 }
 
 fn days(text: &str) -> Option<Vec<(Option<DateOrder>, Date)>> {
-    let is_weekday = |field: &str| {
-        let names = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
-        field.len() >= 3 && names.iter().any(|name| name.starts_with(&field.to_lowercase()))
-    };
-    let fields = text.split([' ', '.', ',', '/', '-']).filter(|field| !field.is_empty() && !is_weekday(field));
-    let fields: [&str; 3] = fields.collect::<Vec<_>>().try_into().ok()?;
-    let day = |order| {
-        let [year, month, day] = match order {
-            DateOrder::DayFirst => [fields[2], fields[1], fields[0]],
-            DateOrder::MonthFirst => [fields[2], fields[0], fields[1]],
-            DateOrder::YearFirst => fields,
+    remembered!(text, Option<Vec<(Option<DateOrder>, Date)>>, {
+        let is_weekday = |field: &str| {
+            let names = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
+            field.len() >= 3 && names.iter().any(|name| name.starts_with(&field.to_lowercase()))
         };
-        let century = if year.len() == 2 { "20" } else { "" };
-        let text = format!("{century}{year} {month} {day}");
-        let date = ["%Y %m %d", "%Y %b %d", "%Y %B %d"].iter().find_map(|format| Date::strptime(format, &text).ok());
-        date.filter(|date| (FIRST_YEAR..9000).contains(&date.year()))
-    };
-    let is_name = |at: usize| fields[at].starts_with(char::is_alphabetic);
-    let only = if is_name(0) {
-        Some(DateOrder::MonthFirst)
-    } else if fields[0].len() == 4 {
-        Some(DateOrder::YearFirst)
-    } else {
-        (is_name(1) && day(DateOrder::YearFirst).is_none()).then_some(DateOrder::DayFirst)
-    };
-    // Those who put the month first end with the year, also in `14-Mar-26`.
-    let read = |order| day(if is_name(1) && order == DateOrder::MonthFirst { DateOrder::DayFirst } else { order });
-    let orders = [DateOrder::DayFirst, DateOrder::MonthFirst, DateOrder::YearFirst];
-    Some(match only {
-        Some(order) => vec![(None, day(order)?)],
-        None => orders.into_iter().filter_map(|order| Some((Some(order), read(order)?))).collect(),
+        let fields = text.split([' ', '.', ',', '/', '-']).filter(|field| !field.is_empty() && !is_weekday(field));
+        let fields: [&str; 3] = fields.collect::<Vec<_>>().try_into().ok()?;
+        let day = |order| {
+            let [year, month, day] = match order {
+                DateOrder::DayFirst => [fields[2], fields[1], fields[0]],
+                DateOrder::MonthFirst => [fields[2], fields[0], fields[1]],
+                DateOrder::YearFirst => fields,
+            };
+            let century = if year.len() == 2 { "20" } else { "" };
+            let text = format!("{century}{year} {month} {day}");
+            let date =
+                ["%Y %m %d", "%Y %b %d", "%Y %B %d"].iter().find_map(|format| Date::strptime(format, &text).ok());
+            date.filter(|date| (FIRST_YEAR..9000).contains(&date.year()))
+        };
+        let is_name = |at: usize| fields[at].starts_with(char::is_alphabetic);
+        let only = if is_name(0) {
+            Some(DateOrder::MonthFirst)
+        } else if fields[0].len() == 4 {
+            Some(DateOrder::YearFirst)
+        } else {
+            (is_name(1) && day(DateOrder::YearFirst).is_none()).then_some(DateOrder::DayFirst)
+        };
+        // Those who put the month first end with the year, also in `14-Mar-26`.
+        let read = |order| day(if is_name(1) && order == DateOrder::MonthFirst { DateOrder::DayFirst } else { order });
+        let orders = [DateOrder::DayFirst, DateOrder::MonthFirst, DateOrder::YearFirst];
+        Some(match only {
+            Some(order) => vec![(None, day(order)?)],
+            None => orders.into_iter().filter_map(|order| Some((Some(order), read(order)?))).collect(),
+        })
     })
 }
 
@@ -219,7 +267,9 @@ fn days(text: &str) -> Option<Vec<(Option<DateOrder>, Date)>> {
 pub(crate) type Stated<'a> = (&'a str, &'a str);
 
 pub(crate) fn is_an_end(name: &str) -> bool {
-    words::listed("k1205 k2412 k2437 inspectionend endtime enddate", &words::split(name).concat())
+    remembered!(name, bool, {
+        words::listed("k1205 k2412 k2437 inspectionend endtime enddate", &words::split(name).concat())
+    })
 }
 
 /// A time of day that is this much later than the stamp beside it is of the day before.
@@ -227,27 +277,34 @@ const EVE_AFTER_MIN: SignedDuration = SignedDuration::from_hours(18);
 
 /// The zone that a heading such as `Timestamp (UTC)` or `Time GMT+2` states.
 fn zone_in(name: &str) -> Option<Offset> {
-    static ZONE: LazyLock<Regex> = LazyLock::new(|| {
-        let word = r"(?:(?:^|[^a-zA-Z])(?i:utc|gmt)|[a-z](?:Utc|UTC|GMT))";
-        let pattern = format!(r"{word}(?: ?(?<sign>[+−-]) ?(?<h>[01]?[0-9])(?::?(?<m>[0-5][0-9]))?\b|[^a-z]|$)");
-        Regex::new(&pattern).expect("the pattern is fixed")
-    });
-    let found = ZONE.captures(name)?;
-    let number = |name| found.name(name).and_then(|it| it.as_str().parse::<i32>().ok()).unwrap_or(0);
-    let sign = if found.name("sign").is_some_and(|it| it.as_str() != "+") { -1 } else { 1 };
-    Offset::from_seconds(sign * (number("h") * 3600 + number("m") * 60)).ok()
+    remembered!(name, Option<Offset>, {
+        static ZONE: LazyLock<Regex> = LazyLock::new(|| {
+            let word = r"(?:(?:^|[^a-zA-Z])(?i:utc|gmt)|[a-z](?:Utc|UTC|GMT))";
+            let pattern = format!(r"{word}(?: ?(?<sign>[+−-]) ?(?<h>[01]?[0-9])(?::?(?<m>[0-5][0-9]))?\b|[^a-z]|$)");
+            Regex::new(&pattern).expect("the pattern is fixed")
+        });
+        let found = ZONE.captures(name)?;
+        let number = |name| found.name(name).and_then(|it| it.as_str().parse::<i32>().ok()).unwrap_or(0);
+        let sign = if found.name("sign").is_some_and(|it| it.as_str() != "+") { -1 } else { 1 };
+        Offset::from_seconds(sign * (number("h") * 3600 + number("m") * 60)).ok()
+    })
 }
 
 /// The order that a heading such as `Date (MM.DD.YYYY)` states.
 fn order_in(name: &str) -> Option<DateOrder> {
-    let letters = String::from_iter(name.to_lowercase().chars().filter(char::is_ascii_alphabetic));
-    let forms = [("ddmmyy", DateOrder::DayFirst), ("mmddyy", DateOrder::MonthFirst), ("yymmdd", DateOrder::YearFirst)];
-    forms.into_iter().find(|it| letters.contains(it.0)).map(|it| it.1)
+    remembered!(name, Option<DateOrder>, {
+        let letters = String::from_iter(name.to_lowercase().chars().filter(char::is_ascii_alphabetic));
+        let forms =
+            [("ddmmyy", DateOrder::DayFirst), ("mmddyy", DateOrder::MonthFirst), ("yymmdd", DateOrder::YearFirst)];
+        forms.into_iter().find(|it| letters.contains(it.0)).map(|it| it.1)
+    })
 }
 
 fn is_a_start(name: &str) -> bool {
-    let name = words::split(name).concat();
-    words::listed("k1204 k2076 k2411", &name) || name.contains("start") || name.contains("begin")
+    remembered!(name, bool, {
+        let name = words::split(name).concat();
+        words::listed("k1204 k2076 k2411", &name) || name.contains("start") || name.contains("begin")
+    })
 }
 
 /// The place in [`Times`] of what a file says of one value's time.
@@ -282,7 +339,8 @@ pub(crate) struct Dated {
 pub(crate) struct Times {
     given: Option<UtcOffset>,
     claims: Vec<Claim>,
-    by_text: HashMap<(String, Option<Offset>), usize>,
+    by_text: HashMap<(TextNumber, Option<Offset>), usize>,
+    texts: TextNumbers,
     whens: Vec<Claims>,
 }
 
@@ -335,7 +393,7 @@ impl Times {
 
     fn claim(&mut self, line: usize, (name, text): Stated) -> Result<usize, Error> {
         let zone = zone_in(name);
-        let key = (text.to_owned(), zone);
+        let key = (self.texts.of(text), zone);
         if let Some(&at) = self.by_text.get(&key) {
             return Ok(at);
         }
@@ -396,7 +454,7 @@ impl Times {
         let claims_of = |when: &Claims| Vec::from_iter(when.all.iter().map(|&at| (&self.claims[at], days[at])));
         let day_of = |when: &Claims| when.all.iter().copied().find(|&at| days[at].is_some());
         // For each day's text: the last time of day below it, whether one has gone back, and the latest instant.
-        let (mut runs, mut lasts) = (HashMap::<_, (Option<Time>, bool, Option<Timestamp>)>::new(), Vec::new());
+        let (mut runs, mut lasts) = (HashMap::<_, (Option<Time>, bool, Option<Timestamp>)>::default(), Vec::new());
         for when in &self.whens {
             let (claims, are_ends) =
                 (claims_of(when), Vec::from_iter(when.all.iter().map(|it| when.ends.contains(it))));

@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
+use crate::remembered::remembered;
 use crate::sheet::Measure;
 use crate::words::{self, TROUBLE, TROUBLE_PHRASES, listed};
 use crate::{asides, phrases, remarks};
@@ -112,10 +113,12 @@ fn is_participle(word: &str) -> bool {
 
 /// For a field that holds a name, such as a lot or a program. `MRB hold` condemns, and `Crack test` does not.
 pub(crate) fn condemns(text: &str) -> bool {
-    text.contains(char::is_alphabetic)
-        && (asides::is_a_fail(text)
-            || remarks::reports_trouble(text)
-            || clauses(text).iter().any(|words| is_condemning(words)))
+    remembered!(text, bool, {
+        text.contains(char::is_alphabetic)
+            && (asides::is_a_fail(text)
+                || remarks::reports_trouble(text)
+                || clauses(text).iter().any(|words| is_condemning(words)))
+    })
 }
 
 /// The word for which `is_troubled` holds of the text: the last without which it does not, or else the first of which
@@ -135,8 +138,11 @@ pub(crate) fn word_in(text: &str, is_troubled: impl Fn(&str) -> bool) -> Option<
 
 /// For a description. One that ends as `thread stripped` does says what happened, whatever its words.
 pub(crate) fn is_condemning_description(text: &str) -> bool {
-    let is_a_report = |words: &Vec<String>| is_condemning(words) || words.last().is_some_and(|it| is_participle(it));
-    clauses(text).iter().any(is_a_report)
+    remembered!(text, bool, {
+        let is_a_report =
+            |words: &Vec<String>| is_condemning(words) || words.last().is_some_and(|it| is_participle(it));
+        clauses(text).iter().any(is_a_report)
+    })
 }
 
 /// Whether words that stand where a proper name may could say something of the part instead.
@@ -148,6 +154,8 @@ pub(crate) fn may_be_a_statement(text: &str) -> bool {
 
 /// Whether a remark has a word of trouble. One that has none is not therefore harmless.
 pub(crate) fn is_adverse(text: &str) -> bool {
-    let has_trouble = |words: &Vec<String>| has_phrase(words) || words.iter().any(|word| is_trouble(word));
-    words::has_plain_trouble(text) || condemns(text) || clauses(text).iter().any(has_trouble)
+    remembered!(text, bool, {
+        let has_trouble = |words: &Vec<String>| has_phrase(words) || words.iter().any(|word| is_trouble(word));
+        words::has_plain_trouble(text) || condemns(text) || clauses(text).iter().any(has_trouble)
+    })
 }

@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
+use crate::remembered::remembered;
 use crate::words::{self, listed};
 
 /// Units whose spellings the laws do not know. Each is followed by its spellings, without case, spaces and signs.
@@ -62,11 +63,13 @@ static WORD: LazyLock<Regex> = LazyLock::new(|| {
 
 /// The usual spelling of a unit that the laws do not list.
 pub(crate) fn further(text: &str) -> Option<&'static str> {
-    if text == "nm" {
-        return Some("nm");
-    }
-    let plain = text.to_lowercase().replace([' ', '·', '⋅', '*', '.', '-'], "");
-    FURTHER.iter().find(|(_, spellings)| listed(spellings, &plain)).map(|it| it.0)
+    remembered!(text, Option<&'static str>, {
+        if text == "nm" {
+            return Some("nm");
+        }
+        let plain = text.to_lowercase().replace([' ', '·', '⋅', '*', '.', '-'], "");
+        FURTHER.iter().find(|(_, spellings)| listed(spellings, &plain)).map(|it| it.0)
+    })
 }
 
 /// Matches the units that are written in letters.
@@ -127,10 +130,12 @@ fn unit_at(text: &str, place: Range<usize>) -> Option<&'static str> {
 /// The unit that a name gives its values, as `Runout (mm)` and `Hardness HRC` do. That of `Depth of the 5 mm hole` is
 /// only its number's.
 pub(crate) fn of_name(text: &str) -> Option<&'static str> {
-    among_words(text).find_map(|(place, unit)| {
-        // Out of brackets, `RC` or `MA` is more often a part of a name.
-        let is_plain = words::unit(&text[place.clone()]).is_some_and(|it| it.len() > 1)
-            && !listed(WORDS_TOO, &text[place.clone()].to_lowercase());
-        unit.filter(|_| is_bracketed(text, &place) || is_plain && !follows_a_number(text, &place))
+    remembered!(text, Option<&'static str>, {
+        among_words(text).find_map(|(place, unit)| {
+            // Out of brackets, `RC` or `MA` is more often a part of a name.
+            let is_plain = words::unit(&text[place.clone()]).is_some_and(|it| it.len() > 1)
+                && !listed(WORDS_TOO, &text[place.clone()].to_lowercase());
+            unit.filter(|_| is_bracketed(text, &place) || is_plain && !follows_a_number(text, &place))
+        })
     })
 }

@@ -1,5 +1,6 @@
 //! Words that people and machines use for verdicts, units and trouble.
 
+use crate::remembered::remembered;
 pub(crate) use twinlaw_history::entry::Verdict;
 use twinlaw_history::units;
 
@@ -51,13 +52,18 @@ const SHORT_UNITS: [&str; 3] = ["m", "g", "%"];
 
 /// Whether a list of words with spaces between them has this one.
 pub(crate) fn listed(list: &str, word: &str) -> bool {
+    let is_whole = |(at, _): (usize, &str)| {
+        (at == 0 || list[..at].ends_with(' ')) && matches!(list.as_bytes().get(at + word.len()), None | Some(b' '))
+    };
     // Most words are in no list, and the first test is much the quicker.
-    list.contains(word) && list.split(' ').any(|known| known == word)
+    list.contains(word) && !word.contains(' ') && list.match_indices(word).any(is_whole)
 }
 
 pub(crate) fn verdict(word: &str) -> Option<Verdict> {
-    let word = word.to_lowercase().replace(['.', ' ', '-', '_'], "");
-    [(PASSES, Verdict::Pass), (FAILS, Verdict::Fail)].into_iter().find(|(list, _)| listed(list, &word)).map(|v| v.1)
+    remembered!(word, Option<Verdict>, {
+        let word = word.to_lowercase().replace(['.', ' ', '-', '_'], "");
+        [(PASSES, Verdict::Pass), (FAILS, Verdict::Fail)].into_iter().find(|(list, _)| listed(list, &word)).map(|v| v.1)
+    })
 }
 
 /// Of two verdicts on one thing, a fail wins.
@@ -67,7 +73,8 @@ pub(crate) fn worse(a: Option<Verdict>, b: Option<Verdict>) -> Option<Verdict> {
 
 /// Whether the text is a way to write that there is nothing to state.
 pub(crate) fn is_nothing(text: &str) -> bool {
-    ["-", "--", "---", "–", "—", "n/a", "na", "n.a.", "none"].iter().any(|none| text.eq_ignore_ascii_case(none))
+    let is_it = |none: &&str| text.eq_ignore_ascii_case(none);
+    text.len() <= 4 && ["-", "--", "---", "–", "—", "n/a", "na", "n.a.", "none"].iter().any(is_it)
 }
 
 /// The runs of letters and digits, in lower case.
@@ -88,11 +95,13 @@ fn is_excused(words: &[String], at: usize) -> bool {
 
 /// Whether the text has a word of trouble that no word just before it excuses. [`is_adverse`](crate::trouble::is_adverse) finds more.
 pub(crate) fn has_plain_trouble(text: &str) -> bool {
-    let text = text.to_lowercase().replace("go/no", "").replace("n.i.o", "nio").replace("i.o.", "io");
-    text.split([',', ';', '.', '\n']).map(split).any(|words| {
-        let clause = format!(" {} ", words.join(" "));
-        (0..words.len()).any(|at| listed(TROUBLE, &words[at]) && !is_excused(&words, at))
-            || TROUBLE_PHRASES.iter().any(|phrase| clause.contains(&format!(" {phrase}")))
+    remembered!(text, bool, {
+        let text = text.to_lowercase().replace("go/no", "").replace("n.i.o", "nio").replace("i.o.", "io");
+        text.split([',', ';', '.', '\n']).map(split).any(|words| {
+            let clause = format!(" {} ", words.join(" "));
+            (0..words.len()).any(|at| listed(TROUBLE, &words[at]) && !is_excused(&words, at))
+                || TROUBLE_PHRASES.iter().any(|phrase| clause.contains(&format!(" {phrase}")))
+        })
     })
 }
 
@@ -106,24 +115,29 @@ pub(crate) fn has_name(text: &str, name: &str) -> bool {
 
 /// Whether the text stands for another cell's, as `"`, `-do-` and `same as above` do.
 pub(crate) fn is_ditto(text: &str) -> bool {
-    let words = split(text);
-    let is_pointer = |word: &String| listed("above same ditto dito dto do idem previous prev before oben saa", word);
-    match &words[..] {
-        _ if matches!(text, "//" | "s.o." | "s. o.") => true,
-        [] => text.contains(['↓', '|', '"', '\'', '“', '”', '„', '〃', '″', '^', '↑', ',']),
-        [first, second, ..] if first == "same" && second == "as" => true,
-        _ => {
-            let is_filler =
-                |word: &String| listed("as see like the row line gauge gage lot heat batch wie siehe", word);
-            words.iter().any(is_pointer) && words.iter().all(|word| is_pointer(word) || is_filler(word))
+    remembered!(text, bool, {
+        let words = split(text);
+        let is_pointer =
+            |word: &String| listed("above same ditto dito dto do idem previous prev before oben saa", word);
+        match &words[..] {
+            _ if matches!(text, "//" | "s.o." | "s. o.") => true,
+            [] => text.contains(['↓', '|', '"', '\'', '“', '”', '„', '〃', '″', '^', '↑', ',']),
+            [first, second, ..] if first == "same" && second == "as" => true,
+            _ => {
+                let is_filler =
+                    |word: &String| listed("as see like the row line gauge gage lot heat batch wie siehe", word);
+                words.iter().any(is_pointer) && words.iter().all(|word| is_pointer(word) || is_filler(word))
+            }
         }
-    }
+    })
 }
 
 /// The usual spelling of a unit that is known.
 pub(crate) fn unit(text: &str) -> Option<&'static str> {
-    let text = text.to_lowercase();
-    units::usual(text.as_bytes()).or_else(|| SHORT_UNITS.into_iter().find(|&it| it == text))
+    remembered!(text, Option<&'static str>, {
+        let text = text.to_lowercase();
+        units::usual(text.as_bytes()).or_else(|| SHORT_UNITS.into_iter().find(|&it| it == text))
+    })
 }
 
 /// The spelling itself, in lower case, if it is that of a known unit.
@@ -138,7 +152,7 @@ pub(crate) fn one_unit<'a>(stated: impl IntoIterator<Item = Option<&'a str>>) ->
     let mut stated = stated.into_iter().flatten();
     let Some(first) = stated.next() else { return Ok(None) };
     let usual = |text: &'a str| unit(text).or_else(|| crate::units::further(text)).unwrap_or(text);
-    match stated.find(|&other| usual(other) != usual(first)) {
+    match stated.find(|&other| other != first && usual(other) != usual(first)) {
         Some(other) => Err(format!("different units, {} and {}", first.escape_debug(), other.escape_debug())),
         None => Ok(Some(first)),
     }

@@ -32,7 +32,8 @@ impl Marks {
         let sought = kept::sought(&all, options).map_err(|cause| Error::at(line, cause))?;
         let fields = kept::fields(all).map_err(|cause| Error::at(line, cause))?;
         let marks = self.0.entry(serial.map(str::to_owned)).or_default();
-        for mark in fields.into_iter().chain(sought.into_iter().map(|(name, text)| (name.to_owned(), text))) {
+        for mark in fields.into_iter().chain(sought.into_iter().map(|(name, text)| (name.to_owned(), text.to_string())))
+        {
             marks.entry(mark).or_insert(line);
         }
         Ok(())

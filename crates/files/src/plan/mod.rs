@@ -79,7 +79,7 @@ impl Plan {
     }
 
     fn step(&self, part: &str, revision: &str, rename: bool) -> Result<Value, Error> {
-        if let Some((line, stated)) = self.revisions.iter().find(|(_, it)| it.text != revision.trim()) {
+        if let Some((line, stated)) = self.revisions.iter().find(|(_, it)| &*it.text != revision.trim()) {
             let cause =
                 format!("the file is for revision {}, but --revision is {}", quoted(&stated.text), quoted(revision));
             return Err(Error::at(*line, format_args!("{cause}; {}", or_ignore(&stated.title))).in_file(&self.file));

@@ -1,11 +1,12 @@
 //! Which columns and labels say what a row's values belong to, and so are kept as fields.
 
-use std::collections::HashMap;
+use foldhash::HashMap;
 
 use super::fields::{Field, Heading};
 use super::row::Row;
 use crate::kept::{self, Kept, Usual};
 use crate::report::{or_ignore, quoted};
+use crate::text_map::{TextNumber, TextNumbers};
 use crate::{Error, Options, mentions, words};
 
 /// Each usual name, the field that `--column` makes of it, and its headings as [`Heading`] leaves them. Those after a `>`
@@ -68,7 +69,7 @@ pub(crate) fn of_label(label: &str, text: &str, options: &Options) -> Option<Kep
 pub(super) fn cells(row: &Row) -> impl Iterator<Item = (Field, Kept)> {
     row.headings.kept.iter().filter_map(|&(at, field, usual)| {
         let text = row.cells.get(at)?.trim();
-        (!text.is_empty()).then(|| (field, Kept::new(&row.headings.title(at), usual, text)))
+        (!text.is_empty()).then(|| (field, Kept::new(row.headings.title(at), usual, text)))
     })
 }
 
@@ -82,21 +83,24 @@ pub(super) struct Belonging {
     /// The labels below the last row. They are for all rows.
     closing: Vec<Kept>,
     /// What the rows so far say of each part. That holds for all of its rows, and a merged cell gives it only once.
-    pieces: HashMap<[Option<String>; 2], Vec<Kept>>,
+    pieces: HashMap<[Option<TextNumber>; 2], Vec<Kept>>,
+    /// What each name states, by its heading and its text. Names that mention nothing are not here.
+    in_names: HashMap<[TextNumber; 2], Vec<Kept>>,
+    texts: TextNumbers,
 }
 
 impl Belonging {
     pub fn below(closing: Vec<Kept>) -> Self {
-        Self { closing, pieces: HashMap::new() }
+        Self { closing, pieces: HashMap::default(), in_names: HashMap::default(), texts: TextNumbers::default() }
     }
 
     /// Takes the next row, with its serial number and its part number.
     pub fn next(&mut self, row: &Row, part: [Option<&str>; 2], options: &Options) -> Result<Vec<Kept>, Error> {
-        let mut all =
-            Vec::from_iter(part[1].map(|number| Kept::new("Part Number", Some((kept::PART_NUMBER, 0)), number)));
+        let mut all = Vec::with_capacity(row.headings.kept.len() + 4);
+        all.extend(part[1].map(|number| Kept::new("Part Number", Some((kept::PART_NUMBER, 0)), number)));
         let (pieces, others): (Vec<_>, Vec<_>) = cells(row).partition(|(field, _)| *field == Field::Piece);
         if row.headings.has(Field::Piece) || !self.pieces.is_empty() {
-            let known = self.pieces.entry(part.map(|it| it.map(str::to_owned))).or_default();
+            let known = self.pieces.entry(part.map(|it| self.texts.of_any(it))).or_default();
             for (_, kept) in pieces.into_iter().filter(|(_, it)| !words::is_nothing(&it.text)) {
                 known.retain(|other| other.title != kept.title);
                 known.push(kept);
@@ -107,8 +111,10 @@ impl Belonging {
         let lots = row.headings.kept.iter().filter(|it| matches!(it.2, Some((kept::LOT, _))));
         all.extend(lots.map(|it| Kept::new("", it.2, "")));
         all.extend(row.all(Field::Remark).flat_map(|(_, text)| mentions::in_remark(text, options)));
-        for (at, text) in NAMES.into_iter().flat_map(|field| row.all(field)) {
-            all.extend(mentions::in_name(&row.headings.cells[at], text, options));
+        for (at, text) in NAMES.into_iter().flat_map(|field| row.all(field)).filter(|it| mentions::may_be_in(it.1)) {
+            let heading = &row.headings.cells[at];
+            let stated = self.in_names.entry([heading, text].map(|it| self.texts.of(it)));
+            all.extend_from_slice(stated.or_insert_with(|| mentions::in_name(heading, text, options)));
         }
         let others = [Field::Characteristic, Field::Feature, Field::Sample, Field::Requirement];
         all.extend(others.into_iter().flat_map(|it| row.all(it)).flat_map(|it| mentions::lots_in(it.1, options)));

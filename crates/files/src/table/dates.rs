@@ -40,15 +40,15 @@ impl Dates {
                 && labels::is_a_bare_time(&row.headings.headings[at], options)
         };
         let stated = |(at, text): (usize, _)| (row.headings.cells[at].trim(), text);
-        let mut own = Vec::from_iter(row.all(Field::At).filter(|(at, _)| !is_signed(*at)).map(stated));
-        let beside = Vec::from_iter(row.all(Field::At).filter(|(at, _)| is_signed(*at)).map(stated));
+        let (mut own, mut beside) = (Vec::new(), Vec::new());
+        row.all(Field::At).for_each(|cell| if is_signed(cell.0) { &mut beside } else { &mut own }.push(stated(cell)));
         let days = Vec::from_iter(own.iter().filter_map(|(name, text)| Some((name.to_string(), time::day_of(text)?))));
         if !days.is_empty() || !row.headings.has(Field::At) {
             self.above = days;
         }
         let labelled = row.labels.all(Field::At).map(|label| (&*label.name, &*label.value));
         let mut labelled = Vec::from_iter(labelled.chain(self.closing.iter().map(|it| (&*it.0, &*it.1))));
-        let has_day = |stated: &Stated| time::day_of(stated.1).is_some();
+        let has_day = |stated: &Stated| time::has_day(stated.1);
         let dated = Vec::from_iter(own.iter().chain(&labelled).copied().filter(has_day));
         let is_named = |name: &str| !time::is_an_end(name) && !labels::is_a_bare_time(&Heading::of(name), options);
         let signed = row.labels.signed.iter().chain(&self.bounds);
@@ -74,7 +74,7 @@ impl Dates {
 
 /// What the times of signatures add to those that give a value's day. A bare day must not take their time of day.
 fn bounds<'a>(signed: impl Iterator<Item = Stated<'a>>, dated: &[Stated]) -> Vec<(&'a str, String)> {
-    let has_clocks = dated.iter().all(|(_, text)| time::has_clock(text));
-    let bound = |text: &str| time::day_of(text).map(|day| if has_clocks { text.to_owned() } else { day });
+    let has_clocks = || dated.iter().all(|(_, text)| time::has_clock(text));
+    let bound = |text: &str| time::day_of(text).map(|day| if has_clocks() { text.to_owned() } else { day });
     signed.filter(|_| !dated.is_empty()).filter_map(|(name, text)| Some((name, bound(text)?))).collect()
 }

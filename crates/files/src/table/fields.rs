@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
+use crate::remembered::remembered;
 use crate::report::{or_ignore, quoted};
 use crate::{asides, kept, words};
 
@@ -221,6 +222,7 @@ impl FromStr for Field {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct Heading {
     /// Without its case, spacing, punctuation and unit, and without the number that a form gives its field.
     pub name: String,
@@ -229,6 +231,10 @@ pub(super) struct Heading {
 
 impl Heading {
     pub fn of(heading: &str) -> Self {
+        remembered!(heading, Heading, Self::read(heading))
+    }
+
+    fn read(heading: &str) -> Self {
         if kept::is_an_error(heading.trim()) {
             return Self { name: heading.trim().to_owned(), unit: None };
         }

@@ -13,6 +13,7 @@ use crate::{Column, Options, words};
 pub(super) struct Headings {
     pub cells: StringRecord,
     pub headings: Vec<Heading>,
+    titles: Vec<String>,
     /// Each column's field. A column with none refuses the file as soon as it holds anything.
     fields: Vec<Option<Field>>,
     /// Each field's columns.
@@ -33,7 +34,9 @@ pub(super) struct Headings {
 
 impl Headings {
     pub fn of(cells: &StringRecord, options: &Options) -> Self {
+        let title = |(at, cell): (usize, _)| filled(cell).map_or_else(|| format!("column {}", at + 1), str::to_owned);
         let mut this = Self {
+            titles: cells.iter().enumerate().map(title).collect(),
             cells: cells.clone(),
             headings: cells.iter().map(Heading::of).collect(),
             fields: vec![None; cells.len()],
@@ -60,7 +63,7 @@ impl Headings {
                 _ => this.missing.push(heading.clone()),
             }
         }
-        let ignored = (0..cells.len()).filter(|&at| this.fields[at].is_none() && options.ignores(&this.title(at)));
+        let ignored = (0..cells.len()).filter(|&at| this.fields[at].is_none() && options.ignores(this.title(at)));
         this.take(Ignored, ignored.collect());
         for (field, ..) in FIELDS {
             this.find(field, options);
@@ -248,7 +251,7 @@ impl Headings {
     }
 
     /// What `--ignore` calls the column.
-    pub fn title(&self, column: usize) -> String {
-        filled(&self.cells[column]).map_or_else(|| format!("column {}", column + 1), str::to_owned)
+    pub fn title(&self, column: usize) -> &str {
+        &self.titles[column]
     }
 }

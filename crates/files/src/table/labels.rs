@@ -8,6 +8,7 @@ use super::{belonging, verdicts};
 use crate::free_text::Text;
 use crate::gauges::GAUGES_MAX;
 use crate::kept::{self, Kept};
+use crate::remembered::remembered;
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict::Fail};
@@ -89,8 +90,10 @@ pub(super) struct Labels {
 }
 
 pub(super) fn is_signing(label: &str) -> bool {
-    let (words, whole) = (words::split(label), words::split(label).concat());
-    words.iter().chain([&whole]).any(|word| SIGNING.split(' ').any(|start| word.starts_with(start)))
+    remembered!(label, bool, {
+        let (words, whole) = (words::split(label), words::split(label).concat());
+        words.iter().chain([&whole]).any(|word| SIGNING.split(' ').any(|start| word.starts_with(start)))
+    })
 }
 
 /// Whether a heading or label gives a time, does not say of what, and is not named by `--column`.
@@ -101,15 +104,17 @@ pub(super) fn is_a_bare_time(heading: &Heading, options: &Options) -> bool {
 
 /// The field that a label gives by its exact name.
 pub(crate) fn field_of_label(label: &str) -> Option<Field> {
-    let heading = Heading::of(label);
-    // A bare `Part` above a table is the name of a design more often than that of a piece.
-    let is_own = |&field: &Field| {
-        heading.rank(field).is_some() && (field != Part && field != PartNumber || heading.name != "part")
-    };
-    LABELS
-        .into_iter()
-        .find(is_own)
-        .or_else(|| (is_only_a_label(label) || belonging::usual(&heading).is_some()).then_some(Other))
+    remembered!(label, Option<Field>, {
+        let heading = Heading::of(label);
+        // A bare `Part` above a table is the name of a design more often than that of a piece.
+        let is_own = |&field: &Field| {
+            heading.rank(field).is_some() && (field != Part && field != PartNumber || heading.name != "part")
+        };
+        LABELS
+            .into_iter()
+            .find(is_own)
+            .or_else(|| (is_only_a_label(label) || belonging::usual(&heading).is_some()).then_some(Other))
+    })
 }
 
 /// Whether it is one of the harmless labels, which are no headings of columns.
@@ -474,9 +479,9 @@ impl Labels {
         // A characteristic with no result has a name such as `C17` or `Bore 10 ±0.05`.
         let is_a_name = may_be_a_name && phrases::is_a_callout(text);
         if kind == Text::Title && !self.has_rows && !may_be_a_name && text.contains(char::is_alphabetic) {
-            match self.kept.iter_mut().find(|(it, _)| it.title == TITLE) {
+            match self.kept.iter_mut().find(|(it, _)| &*it.title == TITLE) {
                 Some((title, _)) if title.text.len() + text.len() < TITLES_MAX_BYTES => {
-                    title.text += &format!("; {text}")
+                    title.text = format!("{}; {text}", title.text).into();
                 }
                 None if text.len() < TITLES_MAX_BYTES => self.keep(Kept::new(TITLE, None, text))?,
                 _ => {}

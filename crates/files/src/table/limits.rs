@@ -1,8 +1,8 @@
 //! A row's limits: from limit columns, from a nominal and tolerances, and from the words of its requirement.
 
 use std::cell::RefCell;
-use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
+
+use foldhash::HashSet;
 
 use super::fields::{Field, NUMBERS, TOLERANCES};
 use super::labels::Labels;
@@ -12,6 +12,7 @@ use super::rows::Table;
 use crate::callout::{self, Callout, Named};
 use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
+use crate::text_map::{TextMap, TextNumbers};
 use crate::{BlankTolerance, Error, LowerTolerance, Options, phrases, words};
 
 /// The fields that are read for limits in words.
@@ -27,8 +28,10 @@ pub(super) struct Numbers<'o> {
     lower_tolerance: Option<LowerTolerance>,
     /// Some row has an upper tolerance that is too small to be a limit.
     shows_offsets: bool,
-    /// The callouts that have been read. Each part of a file repeats the same ones.
-    callouts: RefCell<HashMap<(String, bool), Callout>>,
+    /// The callouts that have been read, as other texts and as requirements. Each part of a file repeats the same ones.
+    callouts: RefCell<[TextMap<Callout>; 2]>,
+    /// The same for the limits that names may give.
+    names: RefCell<TextMap<Option<Named>>>,
 }
 
 #[derive(Default)]
@@ -69,7 +72,8 @@ impl<'o> Numbers<'o> {
     /// Also returns the labels as they stand at the end of the file.
     pub fn survey(table: &Table, options: &'o Options) -> Result<(Self, Labels), Error> {
         let marks = RefCell::new(Marks::new(options.decimal, table.separator));
-        let (mut has_sides, mut seen) = (false, HashSet::new());
+        let (mut has_sides, mut seen) = (false, HashSet::default());
+        let mut texts = TextNumbers::default();
         let labels = table.each_row(|row| {
             for text in NUMBERS.iter().chain(&[Field::Deviation]).flat_map(|&field| row.cells_of(field)).flatten() {
                 marks.borrow_mut().see(text.trim_matches(|c: char| !c.is_ascii_digit() && !".,".contains(c)));
@@ -81,7 +85,7 @@ impl<'o> Numbers<'o> {
                 Ok(None)
             };
             for (field, text) in IN_WORDS.into_iter().filter_map(|field| Some((field, row.get(field)?))) {
-                if seen.insert([characteristic, text].map(str::to_owned)) {
+                if seen.insert([characteristic, text].map(|it| texts.of(it))) {
                     let text = if field == Field::ToleranceText { format!("1 {text}") } else { text.to_owned() };
                     callout::read(&text, field != Field::Description, &see, options)
                         .map_err(|cause| row.error(cause))?;
@@ -92,13 +96,22 @@ impl<'o> Numbers<'o> {
             Ok(())
         })?;
         let (marks, lower_tolerance) = (marks.into_inner(), options.lower_tolerance);
-        let mut this = Self { options, marks, lower_tolerance, shows_offsets: false, callouts: RefCell::default() };
+        let mut this = Self {
+            options,
+            marks,
+            lower_tolerance,
+            shows_offsets: false,
+            callouts: RefCell::default(),
+            names: RefCell::default(),
+        };
         if has_sides {
             let (mut signed, mut unsigned, mut shows_offsets) = (false, false, false);
             table.each_row(|row| {
-                let [nominal, plus] = [Field::Nominal, Field::PlusTolerance].map(|it| this.number(row, it).ok()?);
-                let half = nominal.and_then(|it| near(it, 50).ok()?.lower);
-                shows_offsets |= plus.zip(half).is_some_and(|(plus, half)| number::less(plus, half));
+                if !shows_offsets {
+                    let [nominal, plus] = [Field::Nominal, Field::PlusTolerance].map(|it| this.number(row, it).ok()?);
+                    let half = nominal.and_then(|it| near(it, 50).ok()?.lower);
+                    shows_offsets = plus.zip(half).is_some_and(|(plus, half)| number::less(plus, half));
+                }
                 if let Some(minus) = this.number(row, Field::MinusTolerance)? {
                     let plus = this.number(row, Field::PlusTolerance)?;
                     signed |= number::sign(minus).is_lt();
@@ -205,7 +218,7 @@ impl<'o> Numbers<'o> {
         let sides = [Field::MinusTolerance, Field::PlusTolerance];
         let written = Limits { lower: self.number(row, sides[0])?, upper: self.number(row, sides[1])? };
         let is_plain = |field| is_in_percent(row, field) || self.options.given(field).next().is_some();
-        let is_close = may_be_limits(written, nominal) && judging.any(|it| written.exclude(it));
+        let is_close = judging.any(|it| written.exclude(it)) && may_be_limits(written, nominal);
         let gained = gained_as_an_offset(written, nominal).filter(|_| !self.shows_offsets);
         let is_wide = gained.is_some_and(|gained| judging.any(|it| written.exclude(it) && !gained.exclude(it)));
         if (is_close || is_wide) && !sides.into_iter().any(is_plain) {
@@ -238,11 +251,21 @@ impl<'o> Numbers<'o> {
     }
 
     fn callout(&self, text: &str, is_requirement: bool) -> Result<Callout, String> {
-        Ok(match self.callouts.borrow_mut().entry((text.to_owned(), is_requirement)) {
-            Entry::Occupied(known) => known.get().clone(),
-            Entry::Vacant(new) => {
-                new.insert(callout::read(text, is_requirement, &|text| self.marks.read(text), self.options)?).clone()
-            }
+        let callouts = &mut self.callouts.borrow_mut()[usize::from(is_requirement)];
+        if let Some(known) = callouts.get(text) {
+            return Ok(known.clone());
+        }
+        let callout = callout::read(text, is_requirement, &|text| self.marks.read(text), self.options)?;
+        callouts.insert(text, callout.clone());
+        Ok(callout)
+    }
+
+    fn named(&self, text: &str) -> Option<Named> {
+        let mut names = self.names.borrow_mut();
+        names.get(text).cloned().unwrap_or_else(|| {
+            let named = Named::of(text, |is_requirement| self.callout(text, is_requirement));
+            names.insert(text, named.clone());
+            named
         })
     }
 
@@ -253,11 +276,14 @@ impl<'o> Numbers<'o> {
         let fields = IN_WORDS.into_iter().chain([Field::Remark, Field::Detail]);
         for (at, text) in fields.flat_map(|field| row.all(field)).filter(|it| !it.1.contains(char::is_numeric)) {
             let is_tolerance = row.headings.field_at(at) == Some(Field::ToleranceText);
+            if !is_tolerance && !required.limits.is_open() {
+                continue;
+            }
             let word = words::split(text).concat();
-            let is_read = words::listed(QUALIFIERS, &word) && (is_tolerance || required.limits.is_open());
+            let is_read = words::listed(QUALIFIERS, &word);
             let callout = is_read.then(|| self.callout(&format!("{nominal} {word}"), true)).transpose();
             let refuse =
-                |cause| row.error(format_args!("{} {cause}; {}", quoted(text), or_ignore(&row.headings.title(at))));
+                |cause| row.error(format_args!("{} {cause}; {}", quoted(text), or_ignore(row.headings.title(at))));
             match callout.map_err(|cause| row.error(cause))? {
                 Some(Callout::Stated(stated)) => {
                     let limits = required.limits.agreed(stated.limits);
@@ -280,7 +306,7 @@ impl<'o> Numbers<'o> {
         for (field, at, text) in texts.filter(|it| !self.options.ignores(it.2)) {
             let is_a_name =
                 field == Field::Characteristic || row.headings.headings[at].rank(Field::Characteristic).is_some();
-            let named = match Named::of(text, |is_requirement| self.callout(text, is_requirement)) {
+            let named = match self.named(text) {
                 Some(Named::Plain(it))
                     if is_a_name && !required.is_reference && required.limits.agreed(it.limits).is_some() =>
                 {
@@ -445,7 +471,7 @@ fn gained_as_an_offset(written: Limits, nominal: Decimal) -> Option<Limits> {
 
 /// A fit's limits lie close beside their nominal. Limits that lie far from it, or around 0, may be its tolerances.
 fn may_be_offsets(limits: Limits, nominal: Decimal) -> bool {
-    let Ok(near) = near(nominal, 10) else { return false };
+    let Some(Ok(near)) = (!limits.is_open()).then(|| near(nominal, 10)) else { return false };
     let is_far = [near.lower, Some(nominal), near.upper].into_iter().flatten().all(|it| limits.exclude(it));
     let is_close = [limits.lower, limits.upper].into_iter().flatten().any(|limit| !near.exclude(limit));
     let is_around_zero = limits.lower.is_some_and(|lower| number::sign(lower).is_lt()) && number::sign(nominal).is_gt();

@@ -34,6 +34,10 @@ struct Sizes {
 }
 
 fn read_with(text: &str, mark: char) -> Option<Decimal> {
+    number::parse_plain(text, mark as u8).or_else(|| read_any_with(text, mark))
+}
+
+fn read_any_with(text: &str, mark: char) -> Option<Decimal> {
     let (whole, fraction) = text.split_once(mark).map_or((text, None), |(whole, fraction)| (whole, Some(fraction)));
     let separator = ['.', ',', ' ', '\u{a0}', '\u{202f}', '\'', '’'].into_iter().find(|&c| is_grouped(whole, c));
     let mut plain = match separator {
@@ -111,4 +115,22 @@ impl Marks {
         };
         Ok(read_with(text, mark))
     }
+}
+
+#[test]
+fn a_plain_number_reads_as_any_other() {
+    let (mut rng, mut plain) = (fastrand::Rng::with_seed(1), 0);
+    for _ in 0..200_000 {
+        let (len, kinds) = (rng.usize(..22) >> rng.u8(..3), rng.usize(3..=9));
+        let mut text = String::from_iter((0..len).map(|_| char::from(b"0019.,-+e"[rng.usize(..kinds)])));
+        text.insert_str(rng.usize(..=len), rng.choice(["", ".", ",", " "]).unwrap());
+        text.insert_str(0, rng.choice(["", "-"]).unwrap());
+        for mark in ['.', ','] {
+            let Some(number) = number::parse_plain(&text, mark as u8) else { continue };
+            assert_eq!(read_any_with(&text, mark), Some(number), "{text}");
+            assert_eq!(number::parse(&format!("{}e0", text.replace(mark, "."))), Some(number), "{text}");
+            plain += 1;
+        }
+    }
+    assert!(plain > 50_000, "{plain}");
 }

@@ -4,14 +4,14 @@
 //! to take such a cell for empty could release a part on a value from another operation, or keep it
 //! from its heat's recall.
 
-use std::collections::{HashMap, HashSet};
-
 use csv::StringRecord;
+use foldhash::{HashMap, HashSet};
 
 use super::fields::Field;
 use super::row::Row;
 use crate::kept::{self, Usual};
 use crate::text::filled;
+use crate::text_map::{TextNumber, TextNumbers};
 use crate::{Error, Options, words};
 
 /// The last text of a column, and the serial number of the last row that had it.
@@ -23,14 +23,20 @@ struct Above {
 pub(super) struct Merged {
     is_watched: fn(&Row, &str) -> bool,
     /// The lots and the like that each serial number has been given, by heading.
-    given: HashSet<(String, String)>,
+    given: HashSet<(TextNumber, TextNumber)>,
+    texts: TextNumbers,
     /// By heading, since a second page repeats its header.
     above: HashMap<String, Above>,
 }
 
 impl Merged {
     pub fn of_results() -> Self {
-        Self { is_watched: |_, name| kept::decides(name), given: HashSet::new(), above: HashMap::new() }
+        Self {
+            is_watched: |_, name| kept::decides(name),
+            given: HashSet::default(),
+            texts: TextNumbers::default(),
+            above: HashMap::default(),
+        }
     }
 
     /// A plan has one part number and one revision, whichever row gives them. So it has each heat or the like, unless its rows
@@ -39,7 +45,7 @@ impl Merged {
         let is_watched = |row: &Row, name: &str| {
             name == kept::OPERATION || kept::RECALLED.contains(&name) && row.headings.has(Field::Part)
         };
-        Self { is_watched, given: HashSet::new(), above: HashMap::new() }
+        Self { is_watched, given: HashSet::default(), texts: TextNumbers::default(), above: HashMap::default() }
     }
 
     /// Takes the next row, and returns its cells if any is to be read otherwise. Only a row that `decides` anything, or
@@ -53,9 +59,11 @@ impl Merged {
         let (serial, mut changes) = (serial.as_deref(), Vec::new());
         for &(at, usual) in &columns {
             let is_recalled = kept::RECALLED.contains(&usual.0);
-            let piece = || Some((heading(at).clone(), serial.filter(|_| is_recalled)?.to_owned()));
-            self.given.extend(own(at).and_then(|_| piece()));
-            match (own(at), self.above.get_mut(heading(at))) {
+            let piece =
+                serial.filter(|_| is_recalled).map(|serial| (self.texts.of(heading(at)), self.texts.of(serial)));
+            let text = own(at);
+            self.given.extend(text.and(piece));
+            match (text, self.above.get_mut(heading(at))) {
                 (Some(text), _) if words::is_nothing(text) => drop(self.above.remove(heading(at))),
                 (Some(text), Some(above)) if above.text == text && above.serial.as_deref() == serial => {}
                 (Some(text), _) => {
@@ -67,7 +75,7 @@ impl Merged {
                     let stated = columns.iter().filter(|it| own(it.0).is_some_and(|text| !words::is_nothing(text)));
                     let is_as_good = |other: Usual| other.0 == usual.0 && other.1 <= usual.1;
                     let is_stated = match is_recalled {
-                        true => row.labels.kept().any(|it| it.usual == Some(usual) && it.text == above.text),
+                        true => row.labels.kept().any(|it| it.usual == Some(usual) && *it.text == *above.text),
                         false => stated.map(|it| it.1).chain(labels(row)).any(is_as_good),
                     };
                     let is_empty = row.cells.get(at).and_then(filled).is_none();
@@ -75,17 +83,16 @@ impl Merged {
                     let is_of_its_piece = usual.0 != kept::OPERATION
                         && above.serial.as_deref() == serial
                         && (serial.is_some() || !row.headings.has(Field::PartNumber));
-                    let is_merged = match options.blank_field(&row.headings.title(at), &above.text) {
+                    let is_merged = match options.blank_field(row.headings.title(at), &above.text) {
                         _ if is_stated => false,
                         // A recall finds the piece by its other rows.
                         _ if is_empty
-                            && (is_recalled && is_of_its_piece
-                                || piece().is_some_and(|it| self.given.contains(&it))) =>
+                            && (is_recalled && is_of_its_piece || piece.is_some_and(|it| self.given.contains(&it))) =>
                         {
                             false
                         }
                         _ if is_of_its_piece => true,
-                        Err(cause) if decides || piece().is_some() => return Err(row.error(cause)),
+                        Err(cause) if decides || piece.is_some() => return Err(row.error(cause)),
                         answer => answer.unwrap_or(false),
                     };
                     if is_merged {

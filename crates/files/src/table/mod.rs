@@ -72,14 +72,14 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             }
         }
         row.is_required()?;
-        let name = [serial, number, Some(&characteristic), named.feature, sample];
+        let thing = features.thing([serial, number, Some(&characteristic), named.feature, sample]);
         features.of_feature(
             row,
-            &name,
+            thing,
             &[Field::Detail, Field::Description, Field::Requirement, Field::Remark],
             "feature",
         )?;
-        features.of_size(row, &name, &numbers)?;
+        features.of_size(row, thing, &numbers)?;
         sheet.numbering = sheet.numbering.take().or_else(|| row.numbering());
         let fields = sheet.keep(row.line, belonging.next(row, [serial, number], options)?)?;
         let origin = Origin { line: row.line, serial, number, by, when, fields };
@@ -135,7 +135,8 @@ pub(crate) fn plan(text: &str, options: &Options, warnings: &mut Warnings) -> Re
         let row = &Row { cells: cells.as_ref().unwrap_or(row.cells), ..*row };
         let characteristic = row.characteristic()?;
         // One line of a plan is met by one measurement, so it cannot stand for two features.
-        features.of_feature(row, &[Some(&characteristic)], &[Field::Feature, Field::Detail], "axis")?;
+        let thing = features.thing([Some(&*characteristic)]);
+        features.of_feature(row, thing, &[Field::Feature, Field::Detail], "axis")?;
         let has_results = RESULTS.into_iter().chain([Field::Part]).any(|field| row.stated(field).is_some());
         has_results.then(|| features.of_named_sample(row, &characteristic)).transpose()?;
         let stated = numbers.required(row, Judging::AnyValue)?;

@@ -1,8 +1,8 @@
 //! A row of results: its values, its verdict, and whatever else in it says that the part is bad.
 
-use std::collections::HashMap;
 use std::sync::LazyLock;
 
+use foldhash::HashMap;
 use regex::Regex;
 
 use super::extremes;
@@ -90,7 +90,10 @@ impl Above {
         for (heading, text) in cells.clone() {
             match text {
                 Some(text) if words::is_nothing(text) => drop(self.gauges.remove(heading)),
-                Some(text) if !words::is_ditto(text) => drop(self.gauges.insert(heading.clone(), text.to_owned())),
+                Some(text) if !words::is_ditto(text) => match self.gauges.get_mut(heading) {
+                    Some(above) => text.clone_into(above),
+                    None => drop(self.gauges.insert(heading.clone(), text.to_owned())),
+                },
                 _ => {}
             }
         }

@@ -9,11 +9,14 @@ use super::fields::{Field, Heading};
 use super::headings::Headings;
 use super::labels::Labels;
 use super::verdicts;
+use crate::remembered::remembered;
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict};
 use crate::{Error, Options, asides, callout, kept, parts, sheet};
 
+/// The headings and labels that may name a piece or its design.
+const NAMING: &str = "part partnb piece pieceno piecenr piecenumber pieceid";
 const TOTALS: &str = "total totals subtotal grandtotal sum average mean";
 
 pub(super) struct Row<'a> {
@@ -30,8 +33,8 @@ impl<'a> Row<'a> {
 
     /// An error that goes away if the field's column is not read.
     pub fn error_in(&self, field: Field, cause: impl Display) -> Error {
-        let title = self.headings.column(field).map_or_else(|| "LABEL".into(), |at| self.headings.title(at));
-        self.error(format_args!("{cause}; {}", or_ignore(&title)))
+        let title = self.headings.column(field).map_or("LABEL", |at| self.headings.title(at));
+        self.error(format_args!("{cause}; {}", or_ignore(title)))
     }
 
     /// The field's first filled cell.
@@ -97,13 +100,15 @@ impl<'a> Row<'a> {
     pub fn check_named_as(&self, name: &str) -> Result<Option<&'a str>, Error> {
         let labels = self.labels.pieces.iter().map(|(label, text)| (&**label, &**text, "a label above"));
         let cells = self.all(Field::Piece).map(|(at, text)| (self.headings.cells[at].trim(), text, "the row"));
+        let may_name = |title: &str| remembered!(title, bool, words::listed(NAMING, &Heading::of(title).name));
+        let is_other = |(title, text, _): &(&str, &str, _)| may_name(title) && parts::is_other_name(name, text);
         let mut count = None;
-        for (title, text, place) in labels.chain(cells).filter(|(_, text, _)| parts::is_other_name(name, text)) {
+        for (title, text, place) in labels.chain(cells).filter(is_other) {
             match &*Heading::of(title).name {
                 "partnb" if text.len() <= 3 && !text.starts_with('0') && text.parse::<u16>().is_ok() => {
                     count = Some(text)
                 }
-                "part" | "partnb" | "piece" | "pieceno" | "piecenr" | "piecenumber" | "pieceid" => {
+                _ => {
                     let fix = format!(
                         "if it is the serial number, give --column part={}; {}",
                         quoted(title),
@@ -115,7 +120,6 @@ impl<'a> Row<'a> {
                         quoted(name)
                     )));
                 }
-                _ => {}
             }
         }
         Ok(count)
@@ -124,15 +128,18 @@ impl<'a> Row<'a> {
     /// Each axis has limits of its own, so it is a characteristic of its own. PC-DMIS writes `M` for no axis.
     pub fn characteristic(&self) -> Result<String, Error> {
         let name = self.get(Field::Characteristic).ok_or_else(|| self.error("the row names no characteristic"))?;
-        let is_total = |text: &str| words::listed(TOTALS, &text.to_lowercase().replace([' ', ':'], ""));
-        let has_limits = [Field::Nominal, Field::Lower, Field::Upper, Field::Requirement]
-            .iter()
-            .any(|&field| self.stated(field).is_some());
-        if is_total(name) && !has_limits || self.get(Field::Part).is_some_and(is_total) {
+        let is_total =
+            |text: &str| remembered!(text, bool, words::listed(TOTALS, &text.to_lowercase().replace([' ', ':'], "")));
+        let has_limits = || {
+            [Field::Nominal, Field::Lower, Field::Upper, Field::Requirement]
+                .iter()
+                .any(|&field| self.stated(field).is_some())
+        };
+        if is_total(name) && !has_limits() || self.get(Field::Part).is_some_and(is_total) {
             return Err(self.error("this looks like a row of totals; remove it"));
         }
         let axes = self.all(Field::Axis).map(|(_, axis)| axis).filter(|&axis| axis != "M");
-        Ok([name].into_iter().chain(axes).collect::<Vec<_>>().join("."))
+        Ok(axes.fold(name.to_owned(), |name, axis| name + "." + axis))
     }
 
     pub fn feature(&self) -> Option<String> {
@@ -142,7 +149,7 @@ impl<'a> Row<'a> {
     /// The heading of its `No.`
     pub fn numbering(&self) -> Option<String> {
         let (at, _) = self.all(Field::Other).find(|(at, _)| self.headings.headings[*at].name == "no")?;
-        Some(self.headings.title(at))
+        Some(self.headings.title(at).to_owned())
     }
 
     /// The row's unit, on which all that state one must agree. A label is only the default.
@@ -170,7 +177,7 @@ impl<'a> Row<'a> {
         let mut worst = None;
         for field in verdicts::FIELDS {
             for (at, text) in self.all(field) {
-                let refuse = |cause| self.error(format_args!("{cause}; {}", or_ignore(&self.headings.title(at))));
+                let refuse = |cause| self.error(format_args!("{cause}; {}", or_ignore(self.headings.title(at))));
                 worst = words::worse(worst, verdicts::read(field, text).map_err(refuse)?);
             }
         }
@@ -181,13 +188,13 @@ impl<'a> Row<'a> {
     pub fn check_columns(&self) -> Result<(), Error> {
         for (at, text) in self.all(Field::Other) {
             self.headings.headings[at]
-                .check_harmless(&self.headings.title(at), text)
+                .check_harmless(self.headings.title(at), text)
                 .map_err(|cause| self.error(cause))?;
         }
         let worded = [Field::Requirement, Field::ToleranceText, Field::Description, Field::Characteristic];
         for (field, (at, text)) in worded.into_iter().flat_map(|field| self.all(field).map(move |it| (field, it))) {
             if kept::is_an_error(text) {
-                let refuse = |cause| self.error(format_args!("{cause}; {}", or_ignore(&self.headings.title(at))));
+                let refuse = |cause| self.error(format_args!("{cause}; {}", or_ignore(self.headings.title(at))));
                 kept::check_unspoilt(field.name(), text).map_err(refuse)?;
             }
         }
@@ -199,14 +206,14 @@ impl<'a> Row<'a> {
             [Field::Detail, Field::Piece, Field::By, Field::Unit, Field::Sample, Field::Axis, Field::ToleranceText];
         if let Some((at, text)) = names.into_iter().flat_map(|it| self.all(it)).find(|it| asides::is_a_fail(it.1)) {
             let title = self.headings.title(at);
-            let fix = format!("if it is one, give --column verdict={}; {}", quoted(&title), or_ignore(&title));
+            let fix = format!("if it is one, give --column verdict={}; {}", quoted(title), or_ignore(title));
             return Err(self.error(format_args!("{} looks like a verdict; {fix}", quoted(text))));
         }
         for (at, text) in [Field::Gauge, Field::By, Field::Sample].into_iter().flat_map(|field| self.all(field)) {
-            asides::check_name(&self.headings.title(at), text).map_err(|cause| self.error(cause))?;
+            asides::check_name(self.headings.title(at), text).map_err(|cause| self.error(cause))?;
         }
         for (at, text) in self.all(Field::Piece) {
-            asides::check_lot(&self.headings.title(at), text).map_err(|cause| self.error(cause))?;
+            asides::check_lot(self.headings.title(at), text).map_err(|cause| self.error(cause))?;
         }
         let is_unread = |&at: &usize| {
             let text = self.cells.get(at).and_then(filled).filter(|text| !words::is_nothing(text));
@@ -218,9 +225,9 @@ impl<'a> Row<'a> {
         let unread = Vec::from_iter((0..self.headings.cells.len()).filter(is_unread).take(8));
         if let Some((at, field)) = unread.iter().find_map(|&at| Some((at, self.headings.displaced_from(at)?))) {
             let (title, name) = (self.headings.title(at), field.name());
-            let too = field.may_be_given_twice().then(|| format!("give --column {name}={} too; ", quoted(&title)));
-            let cause = format!("{} is not read, since --column names another as the {name}", quoted(&title));
-            return Err(self.error(format_args!("{cause}; {}{}", too.unwrap_or_default(), or_ignore(&title))));
+            let too = field.may_be_given_twice().then(|| format!("give --column {name}={} too; ", quoted(title)));
+            let cause = format!("{} is not read, since --column names another as the {name}", quoted(title));
+            return Err(self.error(format_args!("{cause}; {}{}", too.unwrap_or_default(), or_ignore(title))));
         }
         let unread = Vec::from_iter(unread.into_iter().map(|at| self.headings.title(at)));
         let mut spoilt = unread.iter().filter(|title| kept::is_an_error(title));

@@ -1,5 +1,7 @@
 //! Finds a CSV file's separator and headers, and sorts its rows into results, labels and titles.
 
+use std::cell::Cell;
+
 use csv::{Reader, ReaderBuilder, StringRecord};
 
 use super::fields::{Field, Heading, NUMBERS};
@@ -28,6 +30,8 @@ pub(super) struct Table<'a> {
     /// The offset in `text` just after the first header.
     body_offset: usize,
     is_skimmed: bool,
+    /// A visit has passed [`Row::check_columns`] for every row, so later visits need not.
+    are_columns_checked: Cell<bool>,
 }
 
 /// What a line of a refused table seems to be.
@@ -43,11 +47,19 @@ pub(super) enum Shape {
 fn records(text: &str, separator: u8) -> impl Iterator<Item = (usize, StringRecord)> {
     let mut reader: Reader<&[u8]> =
         ReaderBuilder::new().has_headers(false).flexible(true).delimiter(separator).from_reader(text.as_bytes());
+    // Each record is copied out of this one, so that only this one grows.
+    let mut record = StringRecord::new();
     std::iter::from_fn(move || {
-        let mut record = StringRecord::new();
         let found = reader.read_record(&mut record).expect("a flexible reader cannot fail on text in memory");
-        found.then(|| (reader.position().byte() as usize, record))
+        found.then(|| (reader.position().byte() as usize, copy_of(&record)))
     })
+}
+
+/// Unlike a clone, it takes no more room than its cells need.
+fn copy_of(record: &StringRecord) -> StringRecord {
+    let mut copy = StringRecord::with_capacity(record.as_slice().len(), record.len());
+    copy.extend(record);
+    copy
 }
 
 fn is_end(cell: &str) -> bool {
@@ -91,7 +103,16 @@ impl<'a> Table<'a> {
         });
         let (body_offset, separator) =
             candidates.min_by_key(|found| found.0).ok_or_else(|| no_header(preamble, needs))?;
-        Ok(Self { text, lines: Lines::of(text), separator, options, needs, body_offset, is_skimmed: false })
+        Ok(Self {
+            text,
+            lines: Lines::of(text),
+            separator,
+            options,
+            needs,
+            body_offset,
+            is_skimmed: false,
+            are_columns_checked: false.into(),
+        })
     }
 
     /// From now on, no error ends a visit of its rows.
@@ -226,7 +247,9 @@ impl<'a> Table<'a> {
                         if let Some((line, cause)) = &labels.blank {
                             return Err(Error::at(*line, cause));
                         }
-                        row.check_columns()?;
+                        if !self.are_columns_checked.get() {
+                            row.check_columns()?;
+                        }
                         visit(&row)?;
                         labels.a_row_follows();
                         (bare_header, is_apart) = (None, false);
@@ -262,6 +285,7 @@ impl<'a> Table<'a> {
                 stray.get_or_insert(at_line(format!("this label may be for the rows above it or below it; {fix}")));
             }
         }
+        self.are_columns_checked.set(true);
         stray.or(bare_header.filter(|_| labels.has_rows)).map_or(Ok(labels), Err)
     }
 
@@ -273,7 +297,7 @@ impl<'a> Table<'a> {
             cell.contains('\n') && (raw.matches('"').count() % 2 == 1 || has_a_row(cell) || cell.starts_with(separator))
                 || cell.starts_with(separator) && cell.ends_with(separator)
         };
-        if cells.iter().any(swallowed) {
+        if raw.contains('"') && cells.iter().any(swallowed) {
             return Err("a quotation mark opens here and does not close in its cell; write out a ditto mark".into());
         }
         Ok(())
@@ -287,9 +311,9 @@ impl<'a> Table<'a> {
         let is_long = width(cells) > header_width;
         let is_padded = cells.len() > headings.cells.len();
         // A number that a decimal comma has split spills into the next column, where it may pass for a note.
-        let spills = |at: usize| digits(at + 1) && headings.field_at(at + 1) == Some(Field::Remark);
+        let spills = |at: usize| headings.field_at(at + 1) == Some(Field::Remark) && digits(at + 1);
         if self.separator == b','
-            && numbers.any(|at| digits(at) && (spills(at) || (is_long || is_padded) && digits(at + 1)))
+            && numbers.any(|at| (spills(at) || (is_long || is_padded) && digits(at + 1)) && digits(at))
         {
             return Err("the row has more cells than it should; a number with a comma needs quotation marks".into());
         }

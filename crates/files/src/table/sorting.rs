@@ -32,7 +32,8 @@ pub(super) fn has_a_finding(row: &Row) -> bool {
 
 /// Whether a row that has the words of the header `other` holds a value or a verdict, as `S1,ID,Go/No-Go,FAIL` does.
 pub(super) fn has_a_result(row: &Row, other: &Headings) -> bool {
-    let name = |headings: &Headings| headings.column(Field::Characteristic).map(|at| (at, headings.title(at)));
+    let name =
+        |headings: &Headings| headings.column(Field::Characteristic).map(|at| (at, headings.title(at).to_owned()));
     let is_verdict = |text| words::verdict(text).is_some() || verdicts::yes_or_no(text).is_some();
     let is_value = |at, text: &str| text.contains(char::is_numeric) && other.field_at(at).is_none();
     let mut findings = FINDINGS.into_iter().flat_map(|field| row.all(field));
@@ -41,9 +42,13 @@ pub(super) fn has_a_result(row: &Row, other: &Headings) -> bool {
 
 /// `needs` are the fields of which a result has one. `is_whole` says that the row has the table's shape.
 pub(super) fn sort(row: &Row, is_whole: bool, needs: &[Field], options: &Options) -> Sort {
-    let cells: Vec<_> = row.cells.iter().enumerate().filter_map(|(at, cell)| Some((at, filled(cell)?))).collect();
     let is_named = row.get(Field::Characteristic).is_some();
     let is_usual = is_whole && is_named && needs.iter().any(|&field| row.get(field).is_some());
+    let cells = row.cells.iter().enumerate().filter_map(|(at, cell)| Some((at, filled(cell)?)));
+    if is_usual && cells.clone().nth(2).is_some() {
+        return Sort::Result;
+    }
+    let cells = Vec::from_iter(cells);
     let is_result = is_usual || is_whole && is_named && has_a_finding(row);
     let label = (!is_usual || cells.len() == 2).then(|| labels::first_label(row.cells, options)).flatten();
     let (Some(label), [(first, text), rest @ ..]) = (label, &cells[..]) else {
