@@ -46,12 +46,12 @@ impl Draft {
 
     /// Whether it is a value that, under this sample, lacks only a date to answer an open rework.
     pub fn may_answer_a_rework(&self, sample: Option<&str>, state: &State) -> bool {
+        if !matches!(self.taken, Taken::Now | Taken::Unknown) || state.decisions.reworks.is_empty() {
+            return false;
+        }
         let Body::Measure(measure) = self.decoded().body else { return false };
         let measure = Measure { sample, ..measure };
-        matches!(self.taken, Taken::Now | Taken::Unknown)
-            && !state.decisions.reworks.is_empty()
-            && state.trial_of(&measure).can_answer(state.laws())
-            && state.reworks_awaiting(&measure).next().is_some()
+        state.trial_of(&measure).can_answer(state.laws()) && state.reworks_awaiting(&measure).next().is_some()
     }
 
     /// Keeps a value with no `at` from counting as measured just now. Returns whether it was one.
@@ -78,7 +78,7 @@ impl Draft {
     }
 
     pub fn set_row_mark(&mut self, row_mark: u64) {
-        let mut encoded = Vec::new();
+        let mut encoded = Vec::with_capacity(self.encoded.len() + 24);
         Patch { row_mark, ..self.decoded() }.encode(&mut Writer::new(&mut encoded));
         self.encoded = encoded;
     }

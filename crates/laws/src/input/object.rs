@@ -28,9 +28,17 @@ pub(super) enum Value<'a> {
 
 impl<'a> Value<'a> {
     pub fn parse(json: &'a [u8]) -> Result<Self, serde_json::Error> {
-        let mut text = serde_json::Deserializer::from_slice(json);
-        let value = AnyValue { count: &Cell::new(0) }.deserialize(&mut text)?;
-        text.end().map(|()| value)
+        fn read<'a>(
+            mut text: serde_json::Deserializer<impl serde_json::de::Read<'a>>,
+        ) -> serde_json::Result<Value<'a>> {
+            let value = AnyValue { count: &Cell::new(0) }.deserialize(&mut text)?;
+            text.end().map(|()| value)
+        }
+        // To check the whole text at once is much quicker than to check each string. The reader of bytes says where a fault is.
+        match str::from_utf8(json) {
+            Ok(text) => read(serde_json::Deserializer::from_str(text)),
+            Err(_) => read(serde_json::Deserializer::from_slice(json)),
+        }
     }
 
     pub fn object(&self) -> Result<Object<'_>, Fault> {
@@ -98,16 +106,19 @@ impl<'a> Value<'a> {
     }
 
     fn pairs(&self, make: impl Fn(Vec<(&str, &str)>) -> Result<Fields, BadFields>) -> Result<Fields, Fault> {
-        let text = |value: &'_ Value<'_>| match value {
-            Value::Null => Ok(String::new()),
-            Value::Integer(number) => Ok(number.to_string()),
-            _ => value.string().map(str::to_owned),
-        };
-        let pairs = self.object()?.0.iter().map(|(name, value)| {
-            Ok((&**name, text(value).map_err(|fault| fault.within(format_args!("field {}", quoted(name))))?))
-        });
-        let pairs = pairs.collect::<Result<Vec<_>, Fault>>()?;
-        make(pairs.iter().map(|(name, text)| (*name, text.as_str())).collect()).map_err(|error| match error {
+        fn text<'v>(value: &'v Value<'_>) -> Result<Cow<'v, str>, Fault> {
+            match value {
+                Value::Null => Ok("".into()),
+                Value::Integer(number) => Ok(number.to_string().into()),
+                _ => value.string().map(Cow::from),
+            }
+        }
+        let fields = self.object()?.0;
+        let mut pairs = Vec::with_capacity(fields.len());
+        for (name, value) in fields {
+            pairs.push((&**name, text(value).map_err(|fault| fault.within(format_args!("field {}", quoted(name))))?));
+        }
+        make(pairs.iter().map(|(name, text)| (*name, &**text)).collect()).map_err(|error| match error {
             BadFields::EmptyName | BadFields::Repeated(_) | BadFields::Blank(_) => error.to_string().into(),
             _ => Fault::too_large(format!("too long: {error}")),
         })
@@ -297,7 +308,7 @@ impl<'de> Visitor<'de> for AnyValue<'_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Value<'de>, A::Error> {
-        let mut fields = Vec::with_capacity(8);
+        let mut fields = Vec::with_capacity(if self.count.get() == 0 { 16 } else { 8 });
         while let Some((Value::Text(key), value)) = entries.next_entry_seed(self, self)? {
             self.count_one()?;
             if fields.len() == MAX_OBJECT_FIELDS {

@@ -116,7 +116,7 @@ impl Draft {
         let reads_state = matches!(body, Body::Untag { .. } | Body::Correct(_));
         let is_a_stamp = kind == "stamp";
         let is_further = matches!(body, Body::Measure(Measure { tie: Some(_), .. }));
-        let mut encoded = Vec::with_capacity(64);
+        let mut encoded = Vec::with_capacity((json.len() * 2 / 3).min(512));
         Patch { at, by, source, fields: o.fields("fields")?.borrowed(), row_mark: 0, body }
             .encode(&mut Writer::new(&mut encoded));
         let photo = attachment.map(|attachment| attachment.photo).zip(bytes);

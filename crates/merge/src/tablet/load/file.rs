@@ -99,7 +99,8 @@ impl<'a> File<'a> {
 
     fn as_read_in(&self, zone_of: impl Fn(usize) -> Zone) -> Vec<(usize, Vec<u8>)> {
         let patches = self.drafts.iter().zip(&self.outline.places).enumerate().map(|(index, (draft, place))| {
-            let (mut bytes, patch) = (draft.part.to_cbor(), draft.given());
+            let (mut bytes, patch) = (Vec::with_capacity(256), draft.given());
+            draft.part.encode(&mut Writer::new(&mut bytes));
             Patch { source: None, at: zone_of(index).local(patch.at), ..patch }.encode(&mut Writer::new(&mut bytes));
             (place.line, bytes)
         });

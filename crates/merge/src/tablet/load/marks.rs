@@ -31,6 +31,8 @@ pub(super) struct Marks<'t> {
     earlier: HashSet<(Time, &'t [u8])>,
     /// How far each sequence has been used.
     used: HashMap<(KeyId, u64, Time, Option<Decimal>), u64>,
+    /// The fields of the row before, with their numbers. The next row has most of them too.
+    last_fields: Vec<((&'t str, &'t str), u64)>,
     has_own_sources: bool,
     /// The user says that the rows were measured again.
     are_again: bool,
@@ -48,7 +50,16 @@ impl<'t> Marks<'t> {
         let earlier = marked().filter(|it| it.run().schema() < 5 && it.row.characteristic().is_some());
         let earlier = earlier.map(|it| (it.at(), &*it.content)).collect();
         let held = marked().map(|it| (it.row.head.1.row_mark, it.at(), &*it.content)).collect();
-        Marks { drafts, held, zones, earlier, used: HashMap::default(), has_own_sources, are_again }
+        Marks {
+            drafts,
+            held,
+            zones,
+            earlier,
+            used: HashMap::default(),
+            last_fields: Vec::new(),
+            has_own_sources,
+            are_again,
+        }
     }
 
     /// Whether it corrects the zone or the fields of a recorded row. As that row's copy, it would be withdrawn with it.
@@ -60,7 +71,7 @@ impl<'t> Marks<'t> {
 
     /// The mark of each draft of a row that is to be saved. A row gets none if it has no time of day of its own, or if it
     /// was measured again and yet restates a recorded row, since its time is then false.
-    pub fn give(&mut self, row: &FileRow<'_>) -> Vec<(usize, u64, Zone)> {
+    pub fn give(&mut self, row: &FileRow<'t>) -> Vec<(usize, u64, Zone)> {
         let Some(date) = row.date.filter(|date| row.clock == Clock::Own && !self.is_held_otherwise(row, *date)) else {
             return Vec::new();
         };
@@ -74,9 +85,15 @@ impl<'t> Marks<'t> {
         let texts = [by.filter(|_| self.has_own_sources), source, sample].map(|it| it.map(str::to_owned).to_cbor());
         let layout = Vec::from_iter(distances.iter().flat_map(|(_, distance)| distance.to_be_bytes()));
         let mut head = row.row.head.1.clone();
-        let of_fields =
-            fields.iter().map(|(field, text)| number("row field", &[field.as_bytes(), &[0xff], text.as_bytes()]));
-        let of_fields: u64 = of_fields.map(|number| number % (MAX_ROW_MARK / 4 / MAX_FIELDS as u64)).sum();
+        self.last_fields.truncate(fields.len());
+        for (place, own @ (field, text)) in fields.into_iter().enumerate() {
+            if self.last_fields.get(place).is_none_or(|(last, _)| *last != own) {
+                let number = number("row field", &[field.as_bytes(), &[0xff], text.as_bytes()]);
+                self.last_fields.resize(self.last_fields.len().max(place + 1), (own, 0));
+                self.last_fields[place] = (own, number % (MAX_ROW_MARK / 4 / MAX_FIELDS as u64));
+            }
+        }
+        let of_fields: u64 = self.last_fields.iter().map(|(_, number)| number).sum();
         let (value, said) = match &mut head.body {
             Body::Measure(lone) if row.row.further.is_empty() => {
                 (lone.value.take(), Row { head: ((), head), further: Vec::new() }.content())

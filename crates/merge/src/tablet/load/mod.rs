@@ -552,8 +552,9 @@ impl Transaction<'_> {
     fn settle_times(&self, drafts: &mut [Draft], early: &[usize]) {
         let is_again = self.load.mode == Mode::Again;
         for draft in drafts.iter_mut() {
-            let has_gauge = row::measure(&draft.given()).is_some_and(|it| it.gauge.is_some());
-            let had_no_time = has_gauge && draft.set_time_unknown();
+            let needs_a_time =
+                draft.is_taken_now() && row::measure(&draft.given()).is_some_and(|it| it.gauge.is_some());
+            let had_no_time = needs_a_time && draft.set_time_unknown();
             if is_again || (had_no_time && self.load.are_events) {
                 draft.set_after_rework();
             }

@@ -77,7 +77,7 @@ impl<'a, T> Row<'a, T> {
 
     /// All that it says of its part, but for its sample, its time and its [details](Row::details).
     pub fn content(&self) -> Vec<u8> {
-        let mut content = Vec::new();
+        let mut content = Vec::with_capacity(64);
         for (_, patch) in self.patches() {
             let mut body = patch.body.clone();
             match &mut body {
