@@ -1,13 +1,21 @@
 //! Where the work lists meet the node: its links, its outbox and its jobs.
 
 use super::message::{Ending, Question, Response};
-use super::{Action, Asker, Event, Source, Watches};
+use super::{Action, Asker, Event, Pause, Source, Watches};
 use crate::held::Deferred;
 use crate::link::encode;
 use crate::message::Message;
 use crate::wiring::Node;
 use crate::{Channel, Class, LinkId, WorkList};
 use twinlaw_history::Role;
+
+fn asker<'a>(node: &'a Node, id: LinkId, closed: Option<&'a WorkList>, deferred: &'a Deferred) -> Option<Asker<'a>> {
+    let link = node.link(id)?;
+    let (owner, listens, is_old) = ((link.peer.id(), link.peer_start), !link.once, link.ends.is_old);
+    let source =
+        if node.role() == Role::Plant { Source::Plant } else { Source::Tablet { closed, is_whole: node.is_whole() } };
+    Some(Asker { link: id, owner, listens, is_old, view: node.view(), source, deferred, now_ms: node.now_ms() })
+}
 
 impl Watches {
     /// Gives the question back, unless it is about fragments. Then it returns the one that they complete, if any.
@@ -38,9 +46,7 @@ impl Watches {
         closed: Option<&WorkList>,
         deferred: &Deferred,
     ) -> Result<(), &'static str> {
-        let Some(link) = node.link(id) else { return Ok(()) };
-        let (hops, owner, listens) = (link.hops, (link.peer.id(), link.peer_start), !link.once);
-        let is_old = link.ends.is_old;
+        let Some(hops) = node.link(id).map(|link| link.hops) else { return Ok(()) };
         let unserved = node.unserved_mut(id).expect("the link was just found");
         if matches!(question, Question::Ask(_) | Question::Restated | Question::Doubted(_)) {
             unserved.asked_hops = hops;
@@ -48,15 +54,24 @@ impl Watches {
         if matches!(question, Question::Ask(_)) {
             unserved.on_asked();
         }
-        let source = if node.role() == Role::Plant {
-            Source::Plant
-        } else {
-            Source::Tablet { closed, is_whole: node.is_whole() }
-        };
-        self.on_question(
-            &Asker { link: id, owner, listens, is_old, view: node.view(), source, deferred, now_ms: node.now_ms() },
-            question,
-        )
+        asker(node, id, closed, deferred).map_or(Ok(()), |asker| self.on_question(&asker, question))
+    }
+
+    /// Whether a long list is due its [next slice](Watches::take_a_slice).
+    pub fn is_slice_due(&self) -> bool {
+        self.pause == Some(Pause::Over)
+    }
+
+    /// Goes on with the request that has least left to apply, and with the lists that are being forgotten.
+    pub fn take_a_slice(&mut self, node: &Node, closed: Option<&WorkList>, deferred: &Deferred) {
+        self.pause = None;
+        self.lists.clear_a_slice();
+        let shortest = self.openings.iter().min_by_key(|(_, opening)| opening.statement.lanes.len() - opening.applied);
+        if let Some((id, opening)) = shortest.map(|(id, _)| *id).and_then(|id| self.openings.remove_entry(&id))
+            && let Some(asker) = asker(node, id, closed, deferred)
+        {
+            self.open(&asker, opening);
+        }
     }
 
     /// A plant that `is_pressed` has no time to spare for lanes that nobody has asked for.
@@ -76,6 +91,10 @@ impl Watches {
     }
 
     pub fn start_steps(&mut self, node: &mut Node) {
+        if self.pause.is_none() && (!self.openings.is_empty() || self.lists.has_lists_to_clear()) {
+            self.pause = Some(Pause::Begun);
+            node.job(Class::Hurried, |_| (), |watches: &mut Watches, _, ()| watches.pause = Some(Pause::Over));
+        }
         for (link, number, cold) in self.answers.cold.drain(..) {
             node.fetch(cold, crate::Patience::Long, move |watches: &mut Watches, _, pins| {
                 watches.answers.on_fetched(link, number, pins, &watches.lists);

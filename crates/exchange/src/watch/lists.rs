@@ -3,7 +3,7 @@
 use super::message::{Change, Stated, Token};
 use crate::held::Lanes;
 use crate::{Commit, LaneRequest, LinkId, WorkList};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, hash_set};
 use std::sync::Arc;
 use twinlaw_history::{Position, WriterId};
 use twinlaw_laws::RECALLS;
@@ -14,6 +14,9 @@ use twinlaw_store::LogPosition;
 const WATCHED_LANES_MAX: usize = 2_000_000;
 /// Lists of one tablet and its clones.
 const PER_TABLET_MAX: usize = 8;
+
+/// The parts that are put on lists, or taken off forgotten ones, before the state machine turns to other work.
+pub(super) const SLICE_PARTS: usize = 4_096;
 
 /// A tablet, and which start of it.
 pub(super) type Owner = (WriterId, u64);
@@ -29,6 +32,8 @@ pub(super) struct Watch {
     floor: LogPosition,
     /// Nothing that the node does depends on their order.
     parts: foldhash::HashSet<Arc<str>>,
+    /// What its parts count against [`WATCHED_LANES_MAX`].
+    lanes: usize,
     /// The lanes that moved since `floor`.
     moved: BTreeSet<Arc<str>>,
     /// Lanes that an answer has left out, so that no token stands for them.
@@ -107,6 +112,8 @@ pub(super) struct Lists {
     owners: BTreeMap<Owner, usize>,
     watchers: HashMap<Arc<str>, Watchers, foldhash::fast::RandomState>,
     lanes: usize,
+    /// The slots of forgotten lists, each with the parts whose watchers still have it. A slot is free once none has.
+    forgotten: Vec<(usize, hash_set::IntoIter<Arc<str>>)>,
     /// Where the commit that is being marked starts.
     marking: LogPosition,
 }
@@ -131,6 +138,7 @@ impl Lists {
             id,
             floor: LogPosition::default(),
             parts: Default::default(),
+            lanes: 0,
             moved: BTreeSet::new(),
             withheld: BTreeSet::new(),
             behind: BTreeMap::new(),
@@ -168,9 +176,26 @@ impl Lists {
 
     fn forget(&mut self, owner: Owner) -> Option<LinkId> {
         let slot = self.owners.remove(&owner)?;
-        let watch = self.slots[slot].take()?;
-        watch.parts.iter().for_each(|part| self.unlist(slot, part));
-        watch.listener
+        let Watch { parts, lanes, listener, .. } = self.slots[slot].as_mut()?;
+        self.lanes -= std::mem::take(lanes);
+        self.forgotten.push((slot, std::mem::take(parts).into_iter()));
+        let listener = listener.take();
+        self.clear_a_slice();
+        listener
+    }
+
+    pub fn has_lists_to_clear(&self) -> bool {
+        !self.forgotten.is_empty()
+    }
+
+    /// Takes some parts off the list that was forgotten last.
+    pub fn clear_a_slice(&mut self) {
+        let Some((slot, mut parts)) = self.forgotten.pop() else { return };
+        parts.by_ref().take(SLICE_PARTS).for_each(|part| self.unlist(slot, &part));
+        match parts.len() {
+            0 => self.slots[slot] = None,
+            _ => self.forgotten.push((slot, parts)),
+        }
     }
 
     pub fn forget_tablet(&mut self, tablet: WriterId) {
@@ -192,6 +217,7 @@ impl Lists {
         let part = self.watchers.get_key_value(part).map_or_else(|| Arc::from(part), |(part, _)| part.clone());
         if self.watch(slot).parts.insert(part.clone()) {
             self.lanes += weight(&part);
+            self.watch(slot).lanes += weight(&part);
             let new = || Watchers { slots: Vec::with_capacity(1), ..Watchers::default() };
             self.watchers.entry(part).or_insert_with(new).slots.push(slot as u32);
         }
@@ -201,12 +227,13 @@ impl Lists {
         self.watch(slot).moved.remove(part);
         self.watch(slot).withheld.remove(part);
         if self.watch(slot).parts.remove(part) {
+            self.lanes -= weight(part);
+            self.watch(slot).lanes -= weight(part);
             self.unlist(slot, part);
         }
     }
 
     fn unlist(&mut self, slot: usize, part: &str) {
-        self.lanes -= weight(part);
         let watchers = self.watchers.get_mut(part).expect("a watched part has watchers");
         watchers.arm(slot);
         watchers.slots.retain(|watcher| *watcher as usize != slot);
@@ -215,43 +242,60 @@ impl Lists {
         }
     }
 
-    /// Applies a statement to a watch, and returns what the tablet may lack. No token before `floor` will be shown again.
+    /// Makes room for the parts that a statement adds, so that no slice of it has to move the others.
+    pub fn reserve(&mut self, slot: usize, statement: &[Stated]) {
+        let count = statement.iter().filter(|it| matches!(it.change, Change::Added | Change::Summed)).count();
+        self.watch(slot).parts.reserve(count);
+        self.watchers.reserve(count);
+    }
+
+    /// Changes a list as some lanes of a statement say.
+    pub fn apply(&mut self, slot: usize, stated: &[Stated]) {
+        for Stated { part, change, .. } in stated {
+            self.watch(slot).behind.remove(part.as_str());
+            match change {
+                Change::Added | Change::Summed => self.add(slot, part),
+                Change::Dropped => self.drop_part(slot, part),
+                Change::Moved | Change::Once => {}
+            }
+        }
+    }
+
+    /// What the tablet may lack, once all of its statement has been [applied](Lists::apply). No token before `floor` will be shown again.
     pub fn requests(
         &mut self,
         slot: usize,
         floor: LogPosition,
         after: LogPosition,
-        statement: Vec<Stated>,
+        mut statement: Vec<Stated>,
     ) -> Vec<LaneRequest> {
         let watch = self.slots[slot].as_mut().expect("an owner's slot is filled");
         watch.floor = watch.floor.max(floor);
-        watch.parts.reserve(statement.iter().filter(|it| it.change == Change::Added).count());
         let Watch { floor, moved, withheld, .. } = watch;
         let after_in = |part: &str| if withheld.contains(part) { LogPosition::default() } else { after };
-        let mut requests = BTreeMap::new();
+        let mut news = BTreeMap::new();
         moved.retain(|part| {
             let watchers = self.watchers.get_mut(part).expect("a watched part has watchers");
             watchers.arm(slot);
-            requests.extend((watchers.end > after).then(|| (part.to_string(), (after_in(part), Vec::new()))));
+            news.extend((watchers.end > after).then(|| (part.clone(), after_in(part))));
             watchers.end > *floor
         });
-        for Stated { part, change, held } in statement {
-            self.watch(slot).behind.remove(part.as_str());
-            match change {
-                Change::Added | Change::Summed | Change::Once => {
-                    if change != Change::Once {
-                        self.add(slot, &part);
-                    }
-                    requests.insert(part, (LogPosition::default(), held));
-                }
-                Change::Moved => _ = requests.entry(part).and_modify(|(_, theirs)| *theirs = held),
-                Change::Dropped => {
-                    self.drop_part(slot, &part);
-                    requests.remove(&part);
-                }
-            }
+        // Tablets state their lanes in this order, so both sorts only look through them.
+        statement.sort_by(|a, b| a.part.cmp(&b.part));
+        let mut requests = Vec::<LaneRequest>::with_capacity(statement.len() + news.len());
+        for Stated { part, change, held: theirs } in statement {
+            let earlier = requests.pop_if(|last| last.part == part).map(|last| last.after);
+            let after = match (change, news.remove(part.as_str())) {
+                (Change::Added | Change::Summed | Change::Once, _) => Some(LogPosition::default()),
+                (Change::Moved, of_news) => earlier.or(of_news),
+                (Change::Dropped, _) => None,
+            };
+            requests.extend(after.map(|after| LaneRequest { part, after, theirs }));
         }
-        requests.into_iter().map(|(part, (after, theirs))| LaneRequest { part, after, theirs }).collect()
+        let unstated = |(part, after): (Arc<str>, _)| LaneRequest { part: part.to_string(), after, theirs: Vec::new() };
+        requests.extend(news.into_iter().map(unstated));
+        requests.sort_by(|a, b| a.part.cmp(&b.part));
+        requests
     }
 
     /// From now on, these lanes are served from their start whenever they move, which may have brought the proof.
@@ -308,15 +352,68 @@ impl Lists {
 mod tests {
     use super::*;
 
+    impl Lists {
+        fn state(&mut self, slot: usize, floor: LogPosition, after: LogPosition, all: Vec<Stated>) -> Vec<LaneRequest> {
+            self.apply(slot, &all);
+            self.requests(slot, floor, after, all)
+        }
+    }
+
+    #[test]
+    fn a_long_list_is_forgotten_in_slices_and_keeps_its_slot_until_then() {
+        let (mut lists, owner) = (Lists::default(), (WriterId::default(), 1));
+        let added = |number: usize| Stated { part: number.to_string(), change: Change::Added, held: Vec::new() };
+        let (long, statement) = (lists.create(owner, 7), Vec::from_iter((0..3 * SLICE_PARTS).map(added)));
+        lists.apply(long, &statement);
+        lists.watch(long).listener = Some(LinkId(1));
+        let short = lists.create(owner, 8);
+        lists.apply(short, &statement[..1]);
+        assert_eq!((lists.lanes, short == long), (1, false));
+        assert!(lists.watchers.len() >= 2 * SLICE_PARTS);
+        let mut told = Vec::new();
+        statement.iter().for_each(|it| lists.mark_part(&it.part, LogPosition(9), &[], &mut told));
+        assert_eq!(told, [LinkId(1)]);
+        [(); 2].iter().for_each(|()| lists.clear_a_slice());
+        assert_eq!((lists.has_lists_to_clear(), lists.watchers.len()), (false, 1));
+        assert_eq!(lists.create((owner.0, 2), 9), long);
+    }
+
+    #[test]
+    fn a_statement_in_any_order_and_with_repeats_asks_for_what_its_lanes_do_one_by_one() {
+        for seed in 0..2_000 {
+            let (mut rng, mut lists) = (fastrand::Rng::with_seed(seed), Lists::default());
+            let slot = lists.create((WriterId::default(), 1), 7);
+            let listed = ["A", "B"].map(|part| Stated { part: part.into(), change: Change::Added, held: Vec::new() });
+            lists.apply(slot, &listed);
+            lists.mark_part("B", LogPosition(200), &[], &mut Vec::new());
+            let stated = |height| Stated {
+                part: rng.choice(["A", "B", "C"]).unwrap().to_owned(),
+                change: rng.choice([Change::Added, Change::Moved, Change::Dropped, Change::Once]).unwrap(),
+                held: vec![Position { height: twinlaw_history::Height(height), id: Default::default() }],
+            };
+            let statement = Vec::from_iter((0..seed % 7).map(stated));
+            let mut model = BTreeMap::from([("B".to_owned(), (100, Vec::new()))]);
+            for Stated { part, change, held } in statement.clone() {
+                match change {
+                    Change::Moved => _ = model.entry(part).and_modify(|(_, theirs)| *theirs = held),
+                    Change::Dropped => _ = model.remove(&part),
+                    _ => _ = model.insert(part, (0, held)),
+                }
+            }
+            let requests = lists.state(slot, LogPosition(0), LogPosition(100), statement);
+            assert!(requests.into_iter().map(|it| (it.part, (it.after.0, it.theirs))).eq(model), "seed {seed}");
+        }
+    }
+
     #[test]
     fn a_lane_that_was_left_out_is_served_from_its_start_when_it_moves() {
         let (mut lists, owner) = (Lists::default(), (WriterId::default(), 1));
         let slot = lists.create(owner, 7);
         let added = |part: &str| Stated { part: part.to_owned(), change: Change::Added, held: Vec::new() };
-        lists.requests(slot, LogPosition(0), LogPosition(0), ["A", "B", "C"].map(added).into());
+        lists.state(slot, LogPosition(0), LogPosition(0), ["A", "B", "C"].map(added).into());
         lists.withhold(owner, &["B", "C"].map(str::to_owned));
         ["A", "B"].iter().for_each(|part| lists.mark_part(part, LogPosition(200), &[], &mut Vec::new()));
-        let requests = lists.requests(slot, LogPosition(0), LogPosition(100), Vec::new());
+        let requests = lists.state(slot, LogPosition(0), LogPosition(100), Vec::new());
         let starts: Vec<_> = requests.iter().map(|request| (request.part.as_str(), request.after.0)).collect();
         assert_eq!(starts, [("A", 100), ("B", 0)]);
     }
@@ -327,7 +424,7 @@ mod tests {
         let slot = lists.create((WriterId::default(), 1), 7);
         let mut exposed = |parts: &[&str]| {
             let added = |part: &&str| Stated { part: (*part).to_owned(), change: Change::Added, held: Vec::new() };
-            let lanes = lists.requests(slot, LogPosition(0), LogPosition(0), parts.iter().map(added).collect());
+            let lanes = lists.state(slot, LogPosition(0), LogPosition(0), parts.iter().map(added).collect());
             Vec::from_iter(lists.watch(slot).exposed(&lanes, None))
         };
         assert!(exposed(&["A", RECALLS]).is_empty());
@@ -359,7 +456,7 @@ mod tests {
             *floor = rng.u64(*floor..=after);
             let change = [Change::Added, Change::Dropped, Change::Moved][rng.usize(..3)];
             let stated = vec![Stated { part: part.to_owned(), change, held: Vec::new() }];
-            let requests = lists.requests(slot, LogPosition(*floor), LogPosition(after), stated);
+            let requests = lists.state(slot, LogPosition(*floor), LogPosition(after), stated);
             (lists.watch(slot).listener, *listens) = (Some(LinkId(slot as u64)), true);
             match change {
                 Change::Added => _ = moves.entry(part).or_default(),

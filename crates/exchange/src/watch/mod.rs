@@ -32,7 +32,7 @@ pub(crate) use flow::WINDOW_BYTES;
 use crate::held::Deferred;
 use crate::{Commit, LinkId, Problem, WorkList};
 use answers::{Answers, Stepped};
-use lists::{Lists, Owner};
+use lists::{Lists, Owner, SLICE_PARTS};
 use making::{Ahead, Request, Survey};
 use message::{Ask, Change, Ending, Page, Question, Response, Stated, Token};
 use preparing::Preparing;
@@ -52,6 +52,18 @@ pub(crate) const KEPT_MAX: usize = 256;
 struct Statement {
     lanes: Vec<Stated>,
     size_bytes: usize,
+}
+
+/// A request whose statement is being applied to its list, a slice at a time.
+struct Opening {
+    ask: Ask,
+    survey: Survey,
+    statement: Statement,
+    /// How many of the statement's lanes have been applied.
+    applied: usize,
+    owner: Owner,
+    /// The list's id, which is another once a later request has changed or replaced the list.
+    list: u64,
 }
 
 /// What this node's history is to a work list.
@@ -78,6 +90,12 @@ struct Asker<'a> {
     now_ms: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pause {
+    Begun,
+    Over,
+}
+
 enum Action {
     Send(LinkId, Response),
     Tell(Event),
@@ -96,6 +114,9 @@ pub(crate) struct Watches {
     lists: Lists,
     answers: Answers,
     statements: BTreeMap<LinkId, Statement>,
+    openings: BTreeMap<LinkId, Opening>,
+    /// Other work has its turn between two slices of a long list. This says whether a job is out for that, or has come back.
+    pause: Option<Pause>,
     fragments: fragments::Fragments,
     rng: fastrand::Rng,
     preparing: Preparing,
@@ -105,8 +126,9 @@ pub(crate) struct Watches {
 impl Watches {
     /// `seed` must be fresh at each start, so that no token from before it is honoured.
     pub fn new(seed: u64) -> Watches {
-        let (lists, answers, statements, fragments, preparing, actions) = Default::default();
-        Watches { lists, answers, statements, fragments, rng: fastrand::Rng::with_seed(seed), preparing, actions }
+        let (lists, answers, statements, openings, pause, fragments, preparing, actions) = Default::default();
+        let rng = fastrand::Rng::with_seed(seed);
+        Watches { lists, answers, statements, openings, pause, fragments, rng, preparing, actions }
     }
 
     fn tell_changed(&mut self, links: impl IntoIterator<Item = LinkId>) {
@@ -130,11 +152,12 @@ impl Watches {
 
     /// Whether an answer on this link is being made, or waits for its turn.
     pub fn is_working_for(&self, link: LinkId) -> bool {
-        self.answers.is_working_for(link)
+        self.answers.is_working_for(link) || self.openings.contains_key(&link)
     }
 
     pub fn forget_link(&mut self, link: LinkId) {
         self.statements.remove(&link);
+        self.openings.remove(&link);
         self.fragments.forget_link(link);
         self.answers.forget(link);
     }
@@ -166,7 +189,10 @@ impl Watches {
             Question::More => self.answering(link, |answers, out| answers.on_more(link, out)),
             Question::Cancel => {
                 let ending = Ending::Failed(Problem::deferred("the answer was cancelled"));
-                self.answering(link, |answers, out| answers.end(link, ending, out));
+                match self.openings.remove(&link) {
+                    Some(_) => self.actions.push_back(Action::Send(link, Response::End(ending))),
+                    None => self.answering(link, |answers, out| answers.end(link, ending, out)),
+                }
             }
         }
         Ok(())
@@ -179,7 +205,8 @@ impl Watches {
         statement.lanes.append(&mut lanes);
         let arriving = self.statements.iter().map(|(link, statement)| (statement.size_bytes, *link));
         let arriving_bytes: usize = arriving.clone().map(|(size_bytes, _)| size_bytes).sum();
-        if arriving_bytes + self.answers.size_bytes() > PENDING_BYTES_MAX {
+        let opening_bytes: usize = self.openings.values().map(|opening| opening.statement.size_bytes).sum();
+        if arriving_bytes + opening_bytes + self.answers.size_bytes() > PENDING_BYTES_MAX {
             let largest = arriving.max().map_or(link, |(_, largest)| largest);
             self.actions.push_back(Action::Tell(Event::Close(
                 largest,
@@ -199,36 +226,61 @@ impl Watches {
         Some(slot)
     }
 
-    fn on_ask(
-        &mut self,
-        asker: &Asker<'_>,
-        Ask { since, saved, kept, salt, sums, restates, doubted, has_grown }: Ask,
-    ) -> Result<(), &'static str> {
-        let &Asker { link, owner, listens, view, source, now_ms, .. } = asker;
-        let Statement { lanes: statement, mut size_bytes } = self.statements.remove(&link).unwrap_or_default();
-        let summed = statement.iter().filter(|lane| lane.change == Change::Summed).map(|lane| lane.part.clone());
-        let survey =
-            Survey::new(summed.collect(), salt, sums, restates).ok_or("a work list's sums do not match its lanes")?;
-        if self.answers.is_serving(link) || kept.len() > KEPT_MAX {
+    fn on_ask(&mut self, asker: &Asker<'_>, mut ask: Ask) -> Result<(), &'static str> {
+        let &Asker { link, owner, now_ms, .. } = asker;
+        let mut statement = self.statements.remove(&link).unwrap_or_default();
+        let summed = statement.lanes.iter().filter(|lane| lane.change == Change::Summed).map(|lane| lane.part.clone());
+        let survey = Survey::new(summed.collect(), ask.salt, std::mem::take(&mut ask.sums), ask.restates)
+            .ok_or("a work list's sums do not match its lanes")?;
+        if self.answers.is_serving(link) || self.openings.contains_key(&link) || ask.kept.len() > KEPT_MAX {
             return Err("lanes were asked for twice at once, or past a limit");
         }
-        size_bytes += kept.iter().map(|kept| kept.0.len()).sum::<usize>();
-        if self.answers.count_for(owner.0) >= PER_TABLET_MAX {
+        statement.size_bytes += ask.kept.iter().map(|kept| kept.0.len()).sum::<usize>();
+        let openings = self.openings.values().filter(|opening| opening.owner.0 == owner.0).count();
+        if self.answers.count_for(owner.0) + openings >= PER_TABLET_MAX {
             let busy = Problem::deferred("the peer is sending this node too much already");
             self.actions.push_back(Action::Send(link, Response::End(Ending::Failed(busy))));
             return Ok(());
         }
-        let slot = self.slot_for(owner, since);
-        let is_in_log =
-            |slot: &usize| since.is_none_or(|it| self.lists.watch(*slot).has_news_in_log(it, view.floor_position()));
-        let Some(slot) = slot.filter(is_in_log) else {
+        let Some(slot) = self.slot_for(owner, ask.since).filter(|slot| self.has_news_in_log(*slot, &ask, asker)) else {
             self.actions.push_back(Action::Send(link, Response::End(Ending::Forgotten)));
             return Ok(());
         };
-        if statement.iter().any(|stated| !matches!(stated.change, Change::Moved | Change::Once)) {
+        if statement.lanes.iter().any(|stated| !matches!(stated.change, Change::Moved | Change::Once)) {
             self.lists.watch(slot).id = self.rng.u64(..);
             self.preparing.on_list_changed(now_ms);
         }
+        self.lists.reserve(slot, &statement.lanes);
+        self.lists.watch(slot).used_ms = now_ms;
+        let list = self.lists.watch(slot).id;
+        self.open(asker, Opening { ask, survey, statement, applied: 0, owner, list });
+        Ok(())
+    }
+
+    fn has_news_in_log(&mut self, slot: usize, ask: &Ask, asker: &Asker<'_>) -> bool {
+        ask.since.is_none_or(|token| self.lists.watch(slot).has_news_in_log(token, asker.view.floor_position()))
+    }
+
+    /// Applies the next slice of a statement. After the last it begins the answer, from the history as it is then.
+    fn open(&mut self, asker: &Asker<'_>, mut opening: Opening) {
+        let position = opening.ask.since.map_or(0, |since| since.position);
+        let slot = self.lists.honouring(opening.owner.0, Token { watch: opening.list, position }).map(|(_, slot)| slot);
+        let Some(slot) = slot.filter(|slot| self.has_news_in_log(*slot, &opening.ask, asker)) else {
+            return self.actions.push_back(Action::Send(asker.link, Response::End(Ending::Forgotten)));
+        };
+        let end = opening.statement.lanes.len().min(opening.applied + SLICE_PARTS);
+        self.lists.apply(slot, &opening.statement.lanes[std::mem::replace(&mut opening.applied, end)..end]);
+        if end < opening.statement.lanes.len() {
+            self.openings.insert(asker.link, opening);
+        } else {
+            self.begin_answer(asker, slot, opening);
+        }
+    }
+
+    fn begin_answer(&mut self, asker: &Asker<'_>, slot: usize, Opening { ask, survey, statement, .. }: Opening) {
+        let &Asker { link, owner, listens, view, source, now_ms, .. } = asker;
+        let Ask { since, saved, kept, doubted, has_grown, .. } = ask;
+        let Statement { lanes: statement, size_bytes } = statement;
         let locators = statement.iter().filter(|lane| !lane.held.is_empty());
         let locators: Ahead = locators.map(|lane| (lane.part.clone(), lane.held.clone())).collect();
         let after = since.map_or(0, |since| since.position);
@@ -270,7 +322,6 @@ impl Watches {
             };
             self.answers.begin(link, owner, token, request, size_bytes);
         }
-        Ok(())
     }
 
     fn on_step(&mut self, mut stepped: Stepped) {

@@ -12,18 +12,15 @@ fn page(change: Change, parts: &[&str]) -> Question {
     ))
 }
 
+fn asker<'a>(link: u64, view: &'a Snapshot, deferred: &'a Deferred) -> Asker<'a> {
+    let (link, owner, source) = (LinkId(link), Owner::default(), Source::Plant);
+    Asker { link, owner, listens: false, is_old: false, view, source, deferred, now_ms: 0 }
+}
+
 /// How the request ended, if it did so with no job.
 fn ask(watches: &mut Watches, link: u64, questions: &[Question]) -> Result<Option<Ending>, &'static str> {
-    let asker = Asker {
-        link: LinkId(link),
-        owner: Owner::default(),
-        listens: false,
-        is_old: false,
-        view: &empty_snapshot(),
-        source: Source::Plant,
-        deferred: &Default::default(),
-        now_ms: 0,
-    };
+    let (view, deferred) = (empty_snapshot(), Deferred::default());
+    let asker = asker(link, &view, &deferred);
     questions.iter().try_for_each(|question| watches.on_question(&asker, question.clone()))?;
     Ok(watches.actions.drain(..).find_map(|action| match action {
         Action::Send(_, Response::End(ending)) => Some(ending),
@@ -51,4 +48,26 @@ fn requests_out_of_turn_or_past_a_limit_are_refused() {
     assert!(matches!(ask(&mut watches, 9, &whole), Ok(Some(Ending::Failed(_)))));
     watches.forget_link(LinkId(0));
     assert_eq!(ask(&mut watches, 9, &whole), Ok(None));
+}
+
+#[test]
+fn a_long_statement_is_applied_in_slices_unless_a_later_one_replaces_its_list() {
+    let names = Vec::from_iter((0..2 * SLICE_PARTS + 1).map(|number| format!("{number:05}")));
+    let long = [page(Change::Added, &Vec::from_iter(names.iter().map(String::as_str))), Question::Ask(Ask::default())];
+    let (mut watches, view, deferred) = (Watches::new(1), empty_snapshot(), Deferred::default());
+    let listed = |watches: &Watches| watches.lists.of(Owner::default()).map(|watch| watch.parts().count());
+    let go_on = |watches: &mut Watches, link| {
+        let opening = watches.openings.remove(&LinkId(link)).unwrap();
+        watches.open(&asker(link, &view, &deferred), opening);
+        ask(watches, link, &[])
+    };
+    assert_eq!((ask(&mut watches, 0, &long), listed(&watches)), (Ok(None), Some(SLICE_PARTS)));
+    assert!(watches.is_working_for(LinkId(0)) && ask(&mut watches, 0, &long[1..]).is_err());
+    assert_eq!(ask(&mut watches, 1, &long), Ok(None));
+    assert_eq!(go_on(&mut watches, 0), Ok(Some(Ending::Forgotten)));
+    assert_eq!((go_on(&mut watches, 1), watches.answers.is_serving(LinkId(1))), (Ok(None), false));
+    assert_eq!((go_on(&mut watches, 1), watches.answers.is_serving(LinkId(1))), (Ok(None), true));
+    assert_eq!(listed(&watches), Some(names.len()));
+    assert_eq!(ask(&mut watches, 2, &long), Ok(None));
+    assert!(matches!(ask(&mut watches, 2, &[Question::Cancel]), Ok(Some(Ending::Failed(_)))));
 }

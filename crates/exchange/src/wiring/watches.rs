@@ -27,6 +27,10 @@ impl Exchange {
     }
 
     pub(super) fn advance_watches(&mut self) {
+        if self.watches.is_slice_due() {
+            self.take_commits();
+            self.watches.take_a_slice(&self.node, self.follower.closed_list(), &self.held.deferred_by_part());
+        }
         self.act_on_watches();
         for tablet in self.held.forget_heads(&self.node) {
             self.watches.forget_tablet(tablet);
