@@ -44,6 +44,12 @@ enum Lists {
     Reference { second: u32 },
     /// Each writer has made one patch on each of these parts, and a list has one part in every `stride`
     Crowded { writers: u32, parts: u32, stride: u32 },
+    /// Each part has a revision, five patches and an order, as before a working day, and a list has this many parts
+    Short {
+        listed: u32,
+        /// A list has one part in so many
+        stride: u32,
+    },
 }
 
 /// What a tablet follows. Those that sync are the workload's idle ones, so the plant has nothing of theirs.
@@ -53,6 +59,7 @@ fn list(workload: &Workload, lists: Lists, tablet: u32) -> Vec<Part> {
         Lists::Crowded { parts, stride, .. } => {
             (tablet % stride..parts).step_by(stride as usize).map(Part::Serial).collect()
         }
+        Lists::Short { listed, stride } => (0..listed).map(|at| Part::Serial(at * stride + tablet % stride)).collect(),
     }
 }
 
@@ -80,6 +87,10 @@ fn make(workload: &Workload, args: &Args, tablets: &[u32], data: &Path) -> Resul
     let plant = create(Node::Plant(0))?;
     let second = match args.lists {
         Lists::Reference { second } => second,
+        Lists::Short { .. } => {
+            Earlier::new(workload)?.make(2, |packs| history::admit(plant.store(), &[packs]))?;
+            return tablets.iter().try_for_each(|tablet| create(Node::Tablet(*tablet)).map(drop));
+        }
         Lists::Crowded { writers, parts, .. } => {
             let visits = Vec::from_iter((0..parts).map(|serial| (Part::Serial(serial), 1)));
             for writer in 0..writers {
@@ -132,7 +143,7 @@ async fn start_in(args: &Args, node: Node, data: PathBuf, scratch: &Path) -> Res
         peers: Vec::new(),
         patience,
         options: Vec::new(),
-        start_alone: false,
+        start_alone: matches!(node, Node::Plant(_)),
         cores: Default::default(),
     })
     .await
@@ -152,7 +163,11 @@ async fn settle(process: &Process, quiet: Duration) -> Result<()> {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let args = Args::parse();
-    let workload = Workload::new(Shape::from_flags("--reference")?);
+    let shape = match args.lists {
+        Lists::Short { .. } => "--plants 6 --tablets 300 --parts 200000 --earlier-patches 5 --earlier-orders 1",
+        _ => "--reference",
+    };
+    let workload = Workload::new(Shape::from_flags(shape)?);
     let tablets = Vec::from_iter((workload.shape.tablets..).take(args.tablets as usize));
     if !args.data.join("made").exists() {
         fs::create_dir_all(&args.data)?;
@@ -165,6 +180,8 @@ async fn main() -> Result<()> {
     }
     let scratch = tempfile::tempdir_in(&args.data)?;
     let plant = start(&args, Node::Plant(0), scratch.path()).await?;
+    // Each sync would otherwise wait two seconds for the plant to be in touch with a fleet.
+    plant.api.found(true).await?;
     settle(&plant, Duration::from_secs(2)).await?;
     let (address, mut rows) = (plant.launch.listen.clone().unwrap_or_default(), Vec::new());
     for number in &tablets {
