@@ -215,7 +215,7 @@ fn a_scan_gives_the_same_with_known_stretches_as_without() {
             stretches.push(Measurements { bytes: start..frame.len(), count: rows.len() as u32, schema });
         }
         frame.extend(rng.choice(literals).unwrap());
-        let (entries, schema) = (&frame[rng.choice([0, 0, 0, 6, 21]).unwrap()..], rng.choice([1, 4]).unwrap());
+        let (entries, schema) = (&frame[rng.choice([0, 0, 0, 6, 20]).unwrap()..], rng.choice([1, 4]).unwrap());
         let known = Known { stretches: &stretches, end: frame.len() };
         assert_eq!(scan_knowing(schema, entries, known), scan_in(schema, entries), "seed {seed}");
     }
