@@ -10,10 +10,12 @@ use crate::{EntryId, Hash, Invalid, Item, Refusal, Run};
 use bytes::Bytes;
 use std::borrow::Cow;
 
-/// Frames are expanded together, so that there is enough to hash side by side. A group ends once it has the first number of
-/// items and the first number of bytes, or the second number of bytes, which still fit in the processor's second cache.
-const TOGETHER_ITEMS: u32 = 16;
-const TOGETHER_BYTES: [usize; 2] = [96 << 10, 640 << 10];
+/// Frames are expanded together, so that there are so many items to hash side by side.
+const TOGETHER_ITEMS: usize = 16;
+/// A group ends sooner once it has so many bytes, which still fit in the processor's second cache.
+const TOGETHER_BYTES_MAX: usize = 640 << 10;
+/// A group goes on while its items are this short on average, up to the second number of bytes, for its trees' sake.
+const SHORT_BYTES: [usize; 2] = [1 << 10, 96 << 10];
 
 pub(super) const FALSE_HASH: Invalid = Invalid::Broken("the frame that starts here does not match its hash");
 
@@ -26,9 +28,12 @@ pub(super) fn visit<E: From<Refusal>>(
     let (mut spans, mut checkers) = (pack.head.spans(), Checkers::default());
     while !spans.is_empty() {
         let before = spans.iter().scan(0, |sum, span| Some(std::mem::replace(sum, *sum + span.raw_len)));
-        let end = spans[0].node.leaves.start + TOGETHER_ITEMS;
-        let has_room = |(raw_bytes, span): &(usize, &FrameSpan)| {
-            *raw_bytes < TOGETHER_BYTES[usize::from(span.node.leaves.start < end)]
+        let has_room = |(raw_bytes, span): &(usize, &FrameSpan)| match (span.node.leaves.start
+            - spans[0].node.leaves.start)
+            as usize
+        {
+            ..TOGETHER_ITEMS => *raw_bytes < TOGETHER_BYTES_MAX,
+            items => *raw_bytes < SHORT_BYTES[1].min(items * SHORT_BYTES[0]),
         };
         let count = before.zip(spans).take_while(has_room).count();
         let group = spans.split_off(..count).expect("counted");

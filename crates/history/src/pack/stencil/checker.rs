@@ -86,9 +86,9 @@ fn check_from(
     let (Some((slot, later_slots)), Some((own, later))) = (slots.split_first_mut(), cells.split_first()) else {
         return from.1.schema();
     };
-    let mut schema = 0;
+    let (mut schema, start) = (0, rows.start);
     while !rows.is_empty() {
-        let (state, count) = slot.pass_alike(own, rows.clone(), from)?;
+        let (state, count) = slot.pass_alike(own, rows.clone(), from, rows.start == start)?;
         let alike = rows.start..rows.start + count;
         rows.start = alike.end;
         schema = schema.max(check_from(later_slots, later, alike, (state, &slot.states[state]))?);
@@ -98,11 +98,13 @@ fn check_from(
 
 impl Slot {
     /// The index of the progress that the first of these rows makes, and how many rows in a row make the same.
+    /// With `may_be_all`, it first looks whether all do. That reads every row, so a caller asks it once.
     fn pass_alike(
         &mut self,
         cells: &Cells<'_>,
         rows: Range<usize>,
         from: (usize, &Progress),
+        may_be_all: bool,
     ) -> Option<(usize, usize)> {
         let by_state = &mut self.steps[usize::from(cells.has_own_pieces)];
         by_state.resize_with(by_state.len().max(from.0 + 1), Vec::new);
@@ -121,8 +123,15 @@ impl Slot {
         let is_any = range == (i64::MIN..=i64::MAX);
         // The highest bit is set for a number outside the range. Unlike a comparison, this can be done to several at once.
         let outside = |number: &i64| number.wrapping_sub(*range.start()) | range.end().wrapping_sub(*number);
-        if are_alike(picks) && (is_any || numbers.iter().fold(0, |all, number| all | outside(number)) >= 0) {
+        if may_be_all
+            && are_alike(picks)
+            && (is_any || numbers.iter().fold(0, |all, number| all | outside(number)) >= 0)
+        {
             return Some((step.state(), picks.len()));
+        }
+        let is_piece = |pick: &i64| (*pick as u64) < steps.len() as u64;
+        if may_be_all && is_any && steps.len() <= picks.len() && steps.iter().all(|other| *other == step) {
+            return picks.iter().fold(true, |all, pick| all & is_piece(pick)).then_some((step.state(), picks.len()));
         }
         loop {
             let has_step = |pick: &i64| usize::try_from(*pick as u64).is_ok_and(|pick| steps.get(pick) == Some(&step));

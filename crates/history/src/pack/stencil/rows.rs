@@ -2,6 +2,7 @@
 //!
 //! A *batch* of rows is written slot by slot, each row in a room of its own. So each loop does one thing, and what neighbouring
 //! slots have alike in all those rows is copied as one. A copy has a fixed size, and the next cell overwrites what was too much.
+//! *Short* rows, which have only a time and a value for numbers, cost less when each is written whole, right after the last.
 
 use super::numbers::{self, NUMBER_BYTES_MAX};
 use super::pieces::{Cells, Piece, SPARE_BYTES, are_alike};
@@ -15,6 +16,8 @@ const BATCH_ROWS_MAX: usize = 128;
 const LEAD_BYTES: usize = 16;
 /// The compiler is shown that a cell needs no more room than this. It changes at most [`SPARE_BYTES`] past its end.
 const CELL_BYTES: usize = 192;
+/// The longest piece of a short row.
+const SHORT_BYTES: usize = 32;
 
 pub(super) struct Rows<'a> {
     slots: &'a [Cells<'a>],
@@ -29,6 +32,7 @@ pub(super) struct Rows<'a> {
     taken: usize,
     /// Bytes that every row of the batch has next, and that are not yet written.
     shared: Vec<u8>,
+    are_short: bool,
 }
 
 impl<'a> Rows<'a> {
@@ -40,12 +44,23 @@ impl<'a> Rows<'a> {
         let batch_rows = (BATCH_BYTES / room_len).clamp(1, BATCH_ROWS_MAX).min(slots[0].picks.len());
         let (rooms, ends, shared) =
             (vec![0; batch_rows * room_len + CELL_BYTES], vec![0; batch_rows], Vec::with_capacity(256));
-        Rows { slots, raw_len, room_len, rooms, ends, batch: 0..0, taken: 0, shared }
+        let codes =
+            slots.iter().map(|cells| cells.pieces.only_code.filter(|_| cells.pieces.longest_len <= SHORT_BYTES));
+        let are_short = codes.eq([INTEGER, NO_NUMBER, INTEGER, NO_NUMBER].map(Some))
+            && slots[..2].iter().all(|cells| are_alike(cells.picks));
+        Rows { slots, raw_len, room_len, rooms, ends, batch: 0..0, taken: 0, shared, are_short }
     }
 
     /// Appends the next `count` rows. None if one has no such piece, or they take `raw` past the frame's size.
     pub fn append(&mut self, mut count: usize, raw: &mut Vec<u8>) -> Option<()> {
         while count > 0 {
+            if self.are_short {
+                self.batch = self.batch.end..self.batch.end + count.min(self.ends.len());
+                let len = write_short_rows(&mut self.rooms, self.slots, self.batch.clone())?;
+                (raw.len() + len <= self.raw_len).then(|| raw.extend_from_slice(&self.rooms[..len]))?;
+                count -= self.batch.len();
+                continue;
+            }
             if self.taken == self.batch.len() {
                 self.write_batch()?;
             }
@@ -152,6 +167,45 @@ impl<'a> Rows<'a> {
         }
         Some(())
     }
+}
+
+/// Returns how many bytes the rows took.
+#[inline(never)]
+fn write_short_rows(out: &mut [u8], slots: &[Cells<'_>], rows: Range<usize>) -> Option<usize> {
+    let [heads, authors, names, ends] = slots else { return None };
+    let [times, name_picks, values, end_picks] = [heads.numbers, names.picks, names.numbers, ends.picks];
+    let (times, name_picks) = (times.get(rows.clone())?, name_picks.get(rows.clone())?);
+    let (values, end_picks, mut end) = (values.get(rows.clone())?, end_picks.get(rows)?, 0);
+    let (head, author) = (short_piece(heads, *heads.picks.first()?)?, short_piece(authors, *authors.picks.first()?)?);
+    for row in 0..times.len() {
+        let bytes = room_at::<CELL_BYTES>(out, end)?;
+        let len = put_short(bytes, 0, head);
+        let len = put_integer(bytes, len, times[row])?;
+        let len = put_short(bytes, len, author);
+        let len = put_short(bytes, len, short_piece(names, name_picks[row])?);
+        let len = put_integer(bytes, len, values[row])?;
+        end += put_short(bytes, len, short_piece(ends, end_picks[row])?) as u32;
+    }
+    Some(end as usize)
+}
+
+/// The bytes that a piece starts, and how many are its own. The limit changes nothing, and shows the compiler that a row has room.
+#[inline(always)]
+fn short_piece<'a>(cells: &Cells<'a>, pick: i64) -> Option<(&'a [u8; SHORT_BYTES], usize)> {
+    let Piece { start, len, .. } = cells.piece(pick)?;
+    let bytes = cells.outline.get(start as usize..start as usize + SHORT_BYTES)?;
+    Some((bytes.try_into().ok()?, SHORT_BYTES.min(len as usize)))
+}
+
+#[inline(always)]
+fn put_short(row: &mut [u8; CELL_BYTES], at: usize, (bytes, len): (&[u8; SHORT_BYTES], usize)) -> usize {
+    row[at..at + SHORT_BYTES].copy_from_slice(bytes);
+    at + len
+}
+
+#[inline(always)]
+fn put_integer(row: &mut [u8; CELL_BYTES], at: usize, number: i64) -> Option<usize> {
+    Some(at + numbers::write(row[at..].first_chunk_mut()?, INTEGER, number, 0) % 16)
 }
 
 #[inline(always)]

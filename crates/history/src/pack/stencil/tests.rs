@@ -88,7 +88,8 @@ fn is_passed(checker: &mut Checker, rows: &[Vec<Cell>]) -> bool {
     }));
     let spelled = Vec::from_iter(rows.iter().map(|row| spelled_out(row)));
     let (all, mut raw) = (spelled.concat(), Vec::new());
-    Rows::new(&slots, all.len()).append(rows.len(), &mut raw).unwrap();
+    let mut writer = Rows::new(&slots, all.len());
+    [rows.len() / 2, rows.len().div_ceil(2)].into_iter().for_each(|count| writer.append(count, &mut raw).unwrap());
     assert_eq!(raw, all);
     assert!(all.is_empty() || Rows::new(&slots, all.len() - 1).append(rows.len(), &mut Vec::new()).is_none());
     let Some(schema) = checker.check(&slots) else { return false };
@@ -187,6 +188,37 @@ fn frames_of_mixed_rows_are_written_to_the_byte_and_pass_only_if_every_row_is_va
         }
     }
     assert!((400..900).contains(&passed), "{passed}");
+}
+
+#[test]
+fn frames_of_short_rows_are_written_to_the_byte_and_pass_only_if_every_row_is_valid() {
+    let (numbers, mut passed) = (edge_numbers(), 0);
+    let text = |len: usize| {
+        let mut bytes = Vec::new();
+        Writer::new(&mut bytes).text(&"a".repeat(len));
+        bytes
+    };
+    for seed in 0..1_000 {
+        let (rng, checker) = (&mut Rng::with_seed(seed), &mut Checker::default());
+        let (author, name_len_max) = (text(rng.usize(1..34)), rng.usize(2..32));
+        for _ in 0..2 {
+            let mut rows = Vec::from_iter((0..rng.usize(1..400)).map(|_| {
+                let name = [&text(rng.usize(1..name_len_max))[..], b"\x82\x04"].concat();
+                let gauge = text(rng.usize(1..3));
+                let (time, value) = (rng.i64(0..1 << 41), *rng.choice(&numbers).unwrap());
+                let cells = [(vec![0x86, 0], INTEGER, time), (author.clone(), NO_NUMBER, 0), (name, INTEGER, value)];
+                [&cells[..], &[(gauge, NO_NUMBER, 0)]].concat()
+            }));
+            let (row, slot) = (rng.usize(..rows.len()), rng.usize(..4));
+            let cell = &mut rows[row][slot];
+            match rng.u8(..8) {
+                4.. => cell.2 = *rng.choice(&numbers).unwrap(),
+                way => change(cell, way, rng.usize(..=cell.0.len()), rng.u8(..)),
+            }
+            passed += u32::from(is_passed(checker, &rows));
+        }
+    }
+    assert!((600..1_400).contains(&passed), "{passed}");
 }
 
 #[test]
