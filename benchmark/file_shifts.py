@@ -3,8 +3,8 @@
     TWINLAW=target/release/twinlaw PYTHONPATH=cases:faults python3 benchmark/file_shifts.py [SHAPE...]
 
 Tablets deliver to one plant. A second plant gets the shifts from the first, as 39 of 40 plants do. Each plant has two
-cores. Other tablets have recorded on each part before, so that every run has a parent. The second plant's catalogue of
-parts is timed apart, until it is up to date.
+cores. Other tablets have recorded on each part before, so that every run has a parent. The catalogue of parts is left
+out, since it only takes time that nothing else wants.
 """
 
 import os
@@ -18,19 +18,13 @@ import twin
 from processor_time import processor_s, thread_s
 
 SYNCS_AT_ONCE = 4
+# The index is written and merged for a while after the earlier runs.
+SETTLING_S = 3
 CORES = sorted(os.sched_getaffinity(0))
 
 
 def import_s(plant: twin.Node) -> float:
     return processor_s(plant) - thread_s(plant, "catalogue")
-
-
-def settled_catalogue_s(plant: twin.Node) -> float:
-    readings = [thread_s(plant, "catalogue")]
-    while len(readings) < 4 or readings[-1] > readings[-4] + 0.004:
-        time.sleep(1)
-        readings.append(thread_s(plant, "catalogue"))
-    return readings[-1]
 
 
 def measure(fleet: twin.Fleet, shape: str, tablet_count: int, values: int) -> str:
@@ -53,14 +47,16 @@ def measure(fleet: twin.Fleet, shape: str, tablet_count: int, values: int) -> st
 
     with ThreadPoolExecutor(len(CORES)) as pool:
         list(pool.map(prepare, range(tablet_count)))
-    catalogue_s, before = settled_catalogue_s(second), first.status()
+    before = first.status()
+    twin.until(lambda: second.status()["entries"] >= before["entries"], "the second plant has the earlier runs")
+    time.sleep(SETTLING_S)
     began_s = import_s(first), import_s(second)
     with ThreadPoolExecutor(SYNCS_AT_ONCE) as pool:
         sent_bytes = sum(pool.map(lambda tablet: tablet.sync(first)["bytes_sent"], tablets))
     after, total = first.status(), tablet_count * values
     twin.need(after["entries"] - before["entries"] >= total, "some values did not arrive")
     twin.until(lambda: second.status()["entries"] >= after["entries"], "the second plant has the shifts")
-    spent_s = import_s(first) - began_s[0], import_s(second) - began_s[1], settled_catalogue_s(second) - catalogue_s
+    spent_s = import_s(first) - began_s[0], import_s(second) - began_s[1]
     disk_bytes = sum(after[key] - before[key] for key in ("log_bytes", "index_bytes"))
     times = "".join(f"{seconds / total * 1e9:15.0f}" for seconds in spent_s)
     return f"{shape:10}{times}{sent_bytes / total:9.1f}{disk_bytes / total:9.1f}"
@@ -70,7 +66,7 @@ parser = inspection_files.parser(__doc__)
 parser.add_argument("--tablets", type=int, default=12)
 args = parser.parse_intermixed_args()
 print(f"For each value, over {args.tablets} shifts of {args.values}")
-print("shape           first, ns     second, ns  catalogue, ns  wire, B  disk, B")
+print("shape           first, ns     second, ns  wire, B  disk, B")
 for name in args.shapes or inspection_files.SHAPES:
     with twin.fleet() as new_fleet:
         print(measure(new_fleet, name, args.tablets, args.values), flush=True)
