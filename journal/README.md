@@ -55,6 +55,7 @@ For a first look, read these in order:
 - [Eras that another build wrote](eras-across-builds.md)
 - [Room for holds](room-for-holds.md)
 - [Making eras, dropping, and starting from an era](making-eras.md)
+- [Eras in one pass, and archive format 3](eras-in-one-pass.md)
 - [What it took to let plants drop history](earning-the-drop.md)
 - [Years of age at a plant](years-of-age.md)
 - [Ten times the budget](ten-budgets.md)
