@@ -5,7 +5,7 @@ use crate::pieces;
 use std::sync::Arc;
 use twinlaw_archive::{Archive, Blocks, Eras, ItemAt, Manifest, MemoryPlace, PackAt, Place, Proofs, Standing};
 use twinlaw_history::cbor::{Codec, Writer};
-use twinlaw_history::*;
+use twinlaw_history::{Hash, cbor_struct};
 
 const COPIED: u8 = 0;
 const IN_SHIFT: u8 = 1;
@@ -17,12 +17,19 @@ fn block(kind: u8, sections: &[&[u8]]) -> Vec<u8> {
     block
 }
 
-/// Makes a block an object, and gives the reference to it.
-fn put(place: &MemoryPlace, block: Vec<u8>) -> Vec<u8> {
-    let (hash, mut reference) = (Blocks::name_of(&block), Vec::new());
-    Writer::new(&mut reference).array(4).put(&hash).uint(0).uint(block.len() as u64).put(&hash);
+struct Reference {
+    object: Hash,
+    offset: u64,
+    size_bytes: u64,
+    hash: Hash,
+}
+cbor_struct!(Reference { object, offset, size_bytes, hash });
+
+/// Makes a block an object.
+fn put(place: &MemoryPlace, block: Vec<u8>) -> Reference {
+    let (hash, size_bytes) = (Blocks::name_of(&block), block.len() as u64);
     place.put(&format!("objects/{hash:.2}/{hash}"), block.into()).unwrap();
-    reference
+    Reference { object: hash, offset: 0, size_bytes, hash }
 }
 
 /// Its pieces are a page's two sections, or a shift's head and one frame. The second one's tag is the index of a run.
@@ -32,10 +39,10 @@ pub fn lane(input: &[u8]) -> Option<()> {
     let mut w = Writer::new(&mut row);
     w.array(5).uint(1).uint(1);
     match kind {
-        COPIED => w.encoded(&put(&place, block(b'p', &[first, second]))).array(0).array(3).uint(0).put(&index).uint(1),
+        COPIED => w.put(&put(&place, block(b'p', &[first, second]))).array(0).array(3).uint(0).put(&index).uint(1),
         _ => {
-            w.encoded(&put(&place, second.to_vec())).array(0);
-            w.array(3).uint(1).encoded(&put(&place, [b"h", first].concat())).put(&vec![index])
+            w.put(&put(&place, second.to_vec())).array(0);
+            w.array(3).uint(1).put(&put(&place, [b"h", first].concat())).put(&vec![index])
         }
     };
     let (key, mut leaf) = ([&b"lP\xff"[..], &[1, 0, index].map(u32::to_be_bytes).concat()].concat(), Vec::new());
@@ -43,7 +50,7 @@ pub fn lane(input: &[u8]) -> Option<()> {
     let (table, mut content) = (put(&place, block(b'l', &[&leaf])), Vec::new());
     let mut w = Writer::new(&mut content);
     w.uint(3).array(0).array(0).array(8).put(&ROOT.fleet()).uint(1).null().put(&twinlaw_archive::Shape::default());
-    w.array(1).array(4).uint(1).uint(1).encoded(&table).encoded(&table).array(0).put(&Standing::default()).array(0);
+    w.array(1).array(4).uint(1).uint(1).put(&table).put(&table).array(0).put(&Standing::default()).array(0);
 
     let (archive, blocks) = (Archive::new(vec![place]), Arc::new(Blocks::new(ROOT.fleet(), 0, 1 << 20)));
     let eras = Eras::new(Manifest::parse(block(b'm', &[&content]).into()).unwrap(), blocks.clone());
