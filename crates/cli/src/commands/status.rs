@@ -113,6 +113,7 @@ fn describe_status(status: &Value) -> Vec<String> {
         ("suffixes that some plant lacks", count("spreading")),
         ("suffixes on the shelf", count("shelved")),
         ("photos to fetch", count("photos_missing")),
+        ("photos to archive", count("photos_unarchived")),
     ]);
     let list = |name: &'static str| items(&status[name]).iter();
     [

@@ -34,9 +34,9 @@ impl Photos {
         !self.holders.is_held_elsewhere(node, id) || !keeps_apart(node)
     }
 
-    /// How many of those there are, up to `most`.
+    /// How many of those there are among the first `most` wanted photos.
     pub fn missing(&self, node: &Node, most: usize) -> usize {
-        node.view().wanted_photos(PhotoId::default()).filter(|id| self.is_missing(node, *id)).take(most).count()
+        node.view().wanted_photos(PhotoId::default()).take(most).filter(|id| self.is_missing(node, *id)).count()
     }
 
     pub fn on_word(&mut self, node: &Node, link: LinkId, word: Holding) {

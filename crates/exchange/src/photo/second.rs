@@ -44,7 +44,10 @@ impl SecondCopies {
     /// Asks for the copies that are due.
     pub fn advance(&mut self, node: &mut Node, holders: &Holders) {
         let (files, now_ms) = (node.view().photo_files().clone(), node.now_ms());
-        self.exposed.retain(|id, _| files.has(*id) && !holders.is_at_two_sites(node, *id));
+        // Thousands may wait while both the archives and the other sites are out of reach, and those are only passed over.
+        let is_resting = |exposed: &Exposed| exposed.asked.is_none() && now_ms < exposed.due_ms;
+        self.exposed
+            .retain(|id, exposed| is_resting(exposed) || (files.has(*id) && !holders.is_at_two_sites(node, *id)));
         if self.exposed.is_empty() {
             return;
         }
@@ -63,7 +66,10 @@ impl SecondCopies {
                 break;
             }
             let failed = exposed.asked.map(|(link, _)| link);
-            let Some(link) = choose(node, holders, (&plants, &load), *id, failed) else { continue };
+            let Some(link) = choose(node, holders, (&plants, &load), *id, failed) else {
+                (exposed.asked, exposed.due_ms) = (None, now_ms + node.tuning().photo_copy_ms);
+                continue;
+            };
             let (size_bytes, load) = (files.size_of(*id).unwrap_or(0), load.entry(link).or_default());
             load.add(size_bytes);
             asked_bytes += size_bytes;

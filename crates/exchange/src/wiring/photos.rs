@@ -23,7 +23,7 @@ impl Exchange {
         self.photos.is_tick_due(&self.node)
     }
 
-    /// How many cited photos this plant has yet to find, up to `most`.
+    /// How many cited photos this plant has yet to find. It looks at no more than `most`.
     pub fn photos_missing(&self, most: usize) -> usize {
         self.photos.missing(&self.node, most)
     }
