@@ -10,16 +10,15 @@ use twinlaw_store::{Error, Source};
 
 /// How many are logged again at once.
 const FOUND_MAX: usize = 16;
+/// Most missing photos are still at their tablets, so the archives are seldom asked for them.
+const LOOK_MS: u64 = 20_000;
 
-/// The tick that said so may have been dropped, or lost with its plant. Holding a photo again has it said again.
-fn keep_again(host: &dyn Host, ids: &[PhotoId]) {
-    let Some(archive) = host.archive() else { return };
-    for id in ids {
-        let Ok(found) = archive.photo(*id) else { return };
-        if found.is_some_and(|bytes| host.keep_photos(vec![(*id, bytes)]).is_err()) {
-            return;
-        }
-    }
+/// Whether any of the photos lay in the archives by itself, and is held now.
+fn keep_again(host: &dyn Host, ids: &[PhotoId]) -> bool {
+    let archive = host.archive().expect("only a plant with an archive keeps photos apart");
+    let answers = ids.iter().map_while(|id| Some((*id, archive.photo(*id).ok()?)));
+    let found = answers.filter_map(|(id, bytes)| Some((id, bytes?)));
+    found.take_while(|photo| host.keep_photos(vec![photo.clone()]).is_ok()).count() > 0
 }
 
 fn log_again(host: &dyn Host, ids: &[PhotoId]) -> Result<(), Error> {
@@ -34,17 +33,19 @@ fn log_again(host: &dyn Host, ids: &[PhotoId]) -> Result<(), Error> {
 }
 
 impl Photos {
-    /// Looks for some of these photos where they would lie by themselves.
-    pub(super) fn look_among_archived(&mut self, node: &mut Node, mut wanted: Vec<PhotoId>) {
-        if super::keeps_apart(node) && !wanted.is_empty() && !self.is_looking_among_archived {
-            self.is_looking_among_archived = true;
-            node.rng().shuffle(&mut wanted);
-            wanted.truncate(FOUND_MAX);
-            node.job(
-                Class::LateEra,
-                move |host| keep_again(host, &wanted),
-                |it: &mut Self, _, ()| it.is_looking_among_archived = false,
-            );
+    /// Now and then, looks for some missing photos where they would lie by themselves. The tick that called one archived may have
+    /// been dropped, or lost with its plant. Holding the photo again has that said again.
+    pub(super) fn look_among_archived(&mut self, node: &mut Node) {
+        if !super::keeps_apart(node) || node.now_ms() < self.archives_due_ms {
+            return;
+        }
+        let missing = Vec::from_iter(self.some_missing(node).into_iter().take(FOUND_MAX));
+        self.archives_due_ms = if missing.is_empty() { node.now_ms() + LOOK_MS } else { u64::MAX };
+        if !missing.is_empty() {
+            let then = |it: &mut Self, node: &mut Node, has_found| {
+                it.archives_due_ms = node.now_ms() + if has_found { 0 } else { LOOK_MS };
+            };
+            node.job(Class::LateEra, move |host| keep_again(host, &missing), then);
         }
     }
 

@@ -107,7 +107,8 @@ pub(crate) struct Photos {
     /// The links on which the photos' writer was asked lately, and when.
     writers_asked_ms: BTreeMap<LinkId, u64>,
     is_looking_in_archive: bool,
-    is_looking_among_archived: bool,
+    /// When to look for missing photos in the archives. It is never while a job does.
+    archives_due_ms: u64,
     pub holders: Holders,
     pub arrivals: arrivals::Arrivals,
     second_copies: second::SecondCopies,
@@ -216,8 +217,7 @@ impl Photos {
         let is_wanted = |id: &PhotoId| snapshot.wants_photo(*id);
         if self.fruitless > 0 || node.tablet_at(link).is_some() {
             let missing = Vec::from_iter(ids.iter().copied().filter(|id| is_wanted(id) && self.is_missing(node, *id)));
-            self.look_in_archive(node, missing.iter().copied());
-            self.look_among_archived(node, missing);
+            self.look_in_archive(node, missing.into_iter());
         }
         match (reply, problem, writers.first()) {
             (Some((reply, was_catching_up)), problem, _) => {
@@ -245,17 +245,22 @@ impl Photos {
         None
     }
 
-    /// Some of the photos that are missing, whoever wrote them.
-    pub fn any(&self, node: &mut Node, link: LinkId) -> Option<Fetch> {
+    /// A batch of the photos that are missing, from a random one on.
+    fn some_missing(&self, node: &mut Node) -> Vec<PhotoId> {
         let (from, snapshot) = (PhotoId(std::array::from_fn(|_| node.rng().u8(..))), node.snapshot());
         let wrapped = snapshot.wanted_photos(PhotoId::default()).take_while(|id| *id < from);
+        let wanted = snapshot.wanted_photos(from).chain(wrapped).take(SCANNED_PHOTOS_MAX);
+        wanted.filter(|id| self.is_missing(node, *id)).take(MESH_BATCH_PHOTOS).collect()
+    }
+
+    /// Some of the photos that are missing, whoever wrote them.
+    pub fn any(&self, node: &mut Node, link: LinkId) -> Option<Fetch> {
+        let mut ids = self.some_missing(node);
         // What comes over a slow link holds up no other link.
         let counts = |fetch: &&Fetch| !gives_way(node, fetch.link, link);
         let fetches = self.fetches.values().filter(counts);
         let claimed: BTreeSet<_> = fetches.clone().flat_map(|fetch| &fetch.ids).collect();
-        let wanted = snapshot.wanted_photos(from).chain(wrapped).take(SCANNED_PHOTOS_MAX);
-        let wanted = wanted.filter(|id| self.is_missing(node, *id)).take(MESH_BATCH_PHOTOS);
-        let ids = Vec::from_iter(wanted.filter(|id| !claimed.contains(id)));
+        ids.retain(|id| !claimed.contains(id));
         let fetching = fetches.filter(|fetch| fetch.writers.is_empty()).count();
         let is_due = !ids.is_empty() && fetching < MESH_FETCHES_MAX && node.link(link).is_some();
         is_due.then(|| Fetch::new(link, ids))
@@ -309,6 +314,7 @@ impl Photos {
         self.due.keys().chain(self.withheld.keys()).for_each(|link| node.stir(*link));
         self.take_up_questions(node);
         self.sweep_apart(node);
+        self.look_among_archived(node);
         self.ask_a_writer_for_photos(node);
         let holders = node.link_ids(|link| link.greeted && link.peer_whole && link.is_responsive(now_ms));
         node.rng().choice(holders)

@@ -111,7 +111,8 @@ impl Run {
                 self.check.tally.add("excused: parts that cannot come back, since the plants lost some of them", 1);
                 continue;
             }
-            let [ours, theirs] = [tablet, plant].map(|node| self.world.replica(node).reading(part, &At::Latest).ok());
+            let [ours, theirs] =
+                [tablet, plant].map(|node| self.world.fetching(node, |it| it.reading(part, &At::Latest)).ok());
             demand!("budget", ours == theirs, "{tablet} follows {part} again, and does not read it as {plant} does");
             self.check.tally.add("budgets: parts that came back", 1);
         }

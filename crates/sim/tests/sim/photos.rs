@@ -254,6 +254,24 @@ fn a_plant_that_has_leapt_still_asks_for_a_photo_that_never_came_and_for_no_othe
 }
 
 #[test]
+fn a_lone_plant_finds_a_photo_whose_tick_it_has_lost() {
+    let (mut world, [plant]) = crate::eras::fleet_with(&[0, 1], 1 << 30);
+    finalise(&mut world, plant);
+    let (tablet, mut file) = (world.add_tablet("tablet", &[]), Vec::new());
+    let photo = photograph(&mut world, tablet, 1);
+    twinlaw_runtime::write_suffix(world.replica(tablet), &Contents::Everything, &mut file).unwrap();
+    world.import(plant, &crate::delivery::photos::without_photos(&file)).unwrap();
+    let backup = world.backup(plant);
+    world.sync(tablet, plant).unwrap();
+    world.run_for(3_000);
+    world.restore(plant, &backup);
+    world.config(plant).start_alone = true;
+    world.start(plant).unwrap();
+    world.run_for(30_000);
+    assert_eq!(world.replica(plant).held_photos(vec![photo]).unwrap().archived, [photo]);
+}
+
+#[test]
 fn a_fleet_that_is_finalised_late_gives_its_earlier_photos_and_its_later_ones() {
     let (mut world, plants, tablet) = unfinalised(|_| true, ARCHIVING);
     let earlier = deliver(&mut world, tablet, plants[0], 1);
