@@ -2,7 +2,7 @@
 //!
 //! A file gets its name only once its bytes are durable, and a photo counts as held only once that name is.
 
-use crate::disk::{Temporaries, Temporary};
+use crate::disk::{Temporaries, Temporary, read_or_zeros};
 use crate::{Disk, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -125,16 +125,16 @@ impl PhotoFiles {
         drafts.into_iter().zip(photos).try_for_each(|(draft, (id, _))| draft.keep_as(&name_of(*id)).map(drop))
     }
 
-    /// None unless the photo is held. A file that has other bytes is set aside, and its photo is no longer held.
+    /// None unless the photo is held. A file that has other bytes or a lost sector is set aside, and its photo is no longer held.
     pub fn get(&self, id: PhotoId) -> Result<Option<Bytes>> {
         let Some(size_bytes) = self.size_of(id) else { return Ok(None) };
         let (name, mut bytes) = (name_of(id), vec![0; size_bytes.min(limits::PHOTO_BYTES as u64) as usize]);
-        match self.disk.open(&name).and_then(|file| file.read_at(0, &mut bytes)) {
-            Ok(()) if Domain::Photo.hash(&bytes) == id.0 => return Ok(Some(bytes.into())),
+        match self.disk.open(&name).and_then(|file| read_or_zeros(&*file, 0, &mut bytes)) {
+            Ok(_) if Domain::Photo.hash(&bytes) == id.0 => return Ok(Some(bytes.into())),
             Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
                 return Err(error.into());
             }
-            _ => {}
+            _ => self.disk.check_losses()?,
         }
         // If it is not listed, it has only been removed meanwhile.
         let was_listed = self.listing.lock().remove(id);

@@ -8,7 +8,6 @@ use twinlaw_history::{Domain, Formats, Item, PhotoId, Role, seal_suffix};
 use twinlaw_runtime::folder::Archived;
 use twinlaw_runtime::{Archiving, At, Code, Contents, ExportRequest};
 use twinlaw_sim::{NodeId, Site, World};
-use twinlaw_store::Disk;
 
 const PHOTO_BYTES: u64 = 200_000;
 const ARCHIVING: Archiving = Archiving { budget_bytes: 4 << 20, copies_min: 2, shape: SHAPE };
@@ -210,15 +209,17 @@ fn an_archive_that_was_put_back_to_its_backup_gets_the_photos_of_the_eras_that_i
 }
 
 #[test]
-fn a_damaged_file_is_set_aside_and_made_up_for() {
-    let (mut world, plants, tablet) = fleet();
-    fail_archives(&world, &[0, 1], 1.0);
-    let photo = deliver(&mut world, tablet, plants[0], 1);
-    world.disk(plants[0]).open(&format!("photo.{photo}")).unwrap().write_at(100, b"rot").unwrap();
-    assert_eq!(world.replica(plants[0]).verify(&mut |_| {}).unwrap().fault_count, 1);
-    world.run_for(10_000);
-    assert_eq!(sites_with(&world, &plants, photo), 2);
-    assert_readable(&mut world, &plants, photo);
+fn a_file_with_a_lost_sector_is_set_aside_and_made_up_for() {
+    for is_unreadable in [false, true] {
+        let (mut world, plants, tablet) = fleet();
+        fail_archives(&world, &[0, 1], 1.0);
+        let photo = deliver(&mut world, tablet, plants[0], 1);
+        world.disk(plants[0]).lose(&format!("photo.{photo}"), 8_192..8_704, is_unreadable);
+        assert_eq!(world.replica(plants[0]).verify(&mut |_| {}).unwrap().fault_count, 1);
+        world.run_for(10_000);
+        assert_eq!(sites_with(&world, &plants, photo), 2);
+        assert_readable(&mut world, &plants, photo);
+    }
 }
 
 #[test]

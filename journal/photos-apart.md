@@ -1,0 +1,73 @@
+# Photos at two sites, and not at every plant
+
+## The problem
+
+On [the working day](where-the-time-goes.md), photos were 25 of the 28 MB/s that each plant got. Every plant checked each photo, logged it with parity, and passed it on. Three plants put it in an era, and
+all forty read that era back from both archives. The photos filled 34 of 40 disks in 432 s. No reading depends on a photo's bytes, so none of that work was needed for an answer.
+
+The least that the promises allow is one transfer between plants, two files, a write to each archive, and a read of each archive by each holder. For 40 plants that is 1.25 MB/s of files at an average plant, and not 25.
+
+## The hard part: what the other plants know
+
+Moving bytes is easy. But a plant asks a tablet for a photo only if its store *wants* it, that is, if history cites the photo and the log lacks it. A plant that wants nothing tells the tablet that all is saved.
+With photos at two plants, the other 38 would want every photo for ever, and so would each era's manifest. If they simply forgot, a photo whose shift came through a link that then broke would never be asked for: a loss.
+So something must end the wanting, exactly, at every plant, and across drops, leaps and restores. We weighed four ways by reading the code, and built only the last.
+
+| way | why not, or why |
+| --- | --- |
+| Each plant looks in the archives | 2,000 requests a second at the reference rate. An era must follow from its packs, so its manifest could never forget a photo. |
+| A mark for each writer: "photos are archived through this seal" | It grows only with the writers. But it needs its own gossip and its own file, one lost photo holds the mark back for ever, and forks and adopted runs need rules of their own. |
+| An unsealed stub in place of the photo's bytes | It would travel as photos did. But anybody could send one, and unsealed packs reach eras only by a special path. |
+| **A sealed item in a tick** | It is signed, spreads with ticks, lands in eras and backups, and costs 34 bytes a photo. It took one new kind of item. |
+
+The store takes each id in that item for a copy of the photo with no bytes. It gets the same row in the index and in an era's directory, so wanting, assurance and eras needed almost no change.
+If the tick is lost with its plant, the photo is wanted again. Some plant then finds it in the archives, holds it, and says so anew.
+
+## Before a photo is archived
+
+For a second or so, or for as long as the archives are stalled, two plants have the only copies. Each holder tells all plants what it holds, and that word lasts as long as the link. This one register answers five questions:
+whom to fetch from, whether to ask a tablet, whether a tablet may let go, what the status calls missing, and whether a holder has been lost. It is in memory only, and is bounded by what the holders' disks take.
+
+We did not choose holders by a hash of the photo's id. The first holder is wherever the tablet is, so a hash would add a third copy, and the status would still not know what exists.
+
+## Smaller choices
+
+- **One file for each photo.** A log of photos would need compaction, since photos leave in any order. The files have no parity: a damaged one is fetched again from the other holder or the tablet.
+- **Each holder reads back for itself,** as a plant does before a drop. Taking the tick's word would halve the reads, but two plants may see different folders at one path.
+- **Photos have their own queue and threads.** They no longer share a commit, its lock or its sync with values.
+- **A photo is hashed once where it arrives.** The pack around a tablet's photo has a hash of its own, which proves nothing more than the photo's id, so it is not checked. Between plants there is no pack and no attempt to compress.
+  A read-back is compared with the bytes at hand, and is hashed only if there are none.
+- **A plant keeps no photo that it fetched for a reader.** A cache would take room from the old parts, which orders wait for.
+
+## What it gains
+
+One build ran six plants at two sites for 10 s, with 50 small shifts of five photos each, which is the working day's 25 MB/s. The fleet that was not finalised keeps every photo at every plant, and also writes
+eras in the earlier format. Each column is one run on a machine whose cores were all taken, so the bytes and the cores say much, and the times little. Every answer was right in both.
+
+| least and most of six plants | every photo at every plant | photos apart |
+| --- | --- | --- |
+| Sent to peers, MiB | 42 to 274 | 16 to 44 |
+| Peak disk, MiB | 179 to 230 | 15 to 17 |
+| Cores | 0.84 to 1.50 | 0.41 to 0.48 |
+| Of those, for saving and archiving photos | | 0.05 or so |
+| Peak memory, MiB | 304 | 79 |
+| A photo is at two sites: median and p99, s | 1.3, 4.7 | 0.9, 1.7 |
+| A shift is saved: median and p99, s | 0.9, 1.8 | 1.2, 1.7 |
+
+With four plants and 15 MB/s at a quieter moment, a build with few optimisations saved a shift in 295 ms at the median and 688 at the worst, and had photos at two sites in 0.32 and 0.84 s.
+A tablet's link takes 210 ms for those 5.2 MB. So the target of 300 ms for the slowest shifts is not shown.
+
+## Wrong guesses and mistakes
+
+- We expected a generator's polls to see both holders. With archives in local folders a holder can let go within one poll, so `held-photos` now also names the archived photos, and the report takes two archives for two sites.
+- The simulator found a sync that never ended. The last photo of a download could not be saved, and cancelling a download that had already ended did not conclude it.
+- It also found that a lone plant never looked in its archives, since that look followed a peer's empty answer.
+- A file that could not be read stayed a copy for ever. Photos now get the same tries as the log, and a file with a lost sector is set aside.
+- Twenty tests filled a plant's log with photos, and so no longer made an era. They use long notes now.
+
+## What is left
+
+- Second copies share the bulk socket of their link with shifts, so a shift can wait behind a megabyte or so.
+- A plant asks for a shift's photos only once it has admitted the shift, which leaves the tablet's link idle for that time.
+- An export fetches its photos one at a time.
+- A photo that every archive has lost is not asked of its tablet again while the log calls it archived.
