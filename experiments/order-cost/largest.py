@@ -5,7 +5,7 @@
 
 DRIVER is a release build of cb3e7c20 with largest.patch. It makes the orders, and is three mates and a plant 12 ms away, whose
 hubs play a tape of the other plants' ticks. PROGRAM is the largest plant, alone on two cores. The first run fills PREPARED.
-A run needs eight cores, and is stopped before its checks. See journal/orders-with-less-waste.md.
+A run needs nine cores or more, and is stopped before its checks. See journal/orders-with-less-waste.md.
 """
 
 import argparse
@@ -25,8 +25,8 @@ from rig import note_threads, percentiles, plant_pid
 
 SITES = [0, 0, 0, 0, 1]
 SMALL_SHARE = 0.8 / 39
-TAPE_START_S = 2
-WARM_S = 5
+TAPE_START_S = 3
+WARM_S = 6
 # A plant is spared the role of hub for 30 s.
 TAPE_S = 30
 
@@ -34,7 +34,7 @@ TAPE_S = 30
 def start(args: argparse.Namespace, data: Path, tape: str) -> subprocess.Popen[str]:
     """Returns once the orders are about to begin."""
     rates = [4000 * args.factor * share for share in [0.2] + [SMALL_SHARE] * (len(SITES) - 1)]
-    cores = sorted(os.sched_getaffinity(0))[args.first_core :][:8]
+    cores = sorted(os.sched_getaffinity(0))
     largest, rest = (",".join(map(str, it)) for it in (cores[:2], cores[2:]))
     layout = ",".join(f"{site}:{rate / sum(rates)}" for site, rate in zip(SITES, rates, strict=True))
     settings = {"LINK": 1, "PINS": f"{largest};{rest}", "LEAD_MS": 1500, "SYNC_US": 700, "WAIT_MS": 26, "LARGE": 0}
@@ -91,7 +91,6 @@ def main() -> None:
     parser.add_argument("--factor", type=float, default=2.5, help="the multiple of the reference rate of orders")
     parser.add_argument("--parts", type=int, default=400_000)
     parser.add_argument("--seconds", type=int, default=12, choices=range(1, TAPE_S - WARM_S - 1), metavar="SECONDS")
-    parser.add_argument("--first-core", type=int, default=0, help="counted among those that this script may use")
     parser.add_argument("--beside", default="true", help="a command to run meanwhile, with $LARGEST as the process id")
     args = parser.parse_args()
     tape = f"{args.prepared}.{args.factor:g}.tape"
