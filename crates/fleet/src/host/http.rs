@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 /// Connections kept open between requests. A slow plant answers hundreds of orders at once, and should not then have to
 /// accept as many connections again.
 const IDLE_CONNECTIONS_MAX: usize = 1_024;
+const HEAD_END: &[u8] = b"\r\n\r\n";
 const HEADERS_MAX: usize = 32;
 const LINE_BYTES_MAX: u64 = 8 << 10;
 const RESERVED_BYTES_MAX: u64 = 1 << 20;
@@ -61,9 +62,12 @@ impl Client {
                 BufReader::new(stream)
             }
         };
-        let length = body.len();
-        let head = format!("{method} {path} HTTP/1.1\r\nhost: {host}\r\ncontent-length: {length}\r\n{headers}\r\n");
-        connection.write_all(&[head.as_bytes(), body].concat()).await?;
+        let length = body.len().to_string();
+        let head =
+            [method, " ", path, " HTTP/1.1\r\nhost: ", &host, "\r\ncontent-length: ", &length, "\r\n", headers, "\r\n"];
+        let mut request = Vec::with_capacity(head.iter().map(|it| it.len()).sum::<usize>() + body.len());
+        head.iter().map(|it| it.as_bytes()).chain([body]).for_each(|piece| request.extend_from_slice(piece));
+        connection.write_all(&request).await?;
         let (response, stays_open) = read_response(&mut connection).await?;
         let mut idle = self.idle.lock();
         if stays_open && idle.len() < IDLE_CONNECTIONS_MAX {
@@ -75,12 +79,16 @@ impl Client {
 
 /// Also says whether the connection can take another request. An answer that is cut short is an error.
 async fn read_response(from: &mut (impl AsyncBufReadExt + Unpin)) -> Result<(Response, bool)> {
-    let mut head = Vec::with_capacity(512);
+    // A head nearly always comes whole.
+    let arrived = from.fill_buf().await?;
+    let mut head =
+        memchr::memmem::find(arrived, HEAD_END).map_or(Vec::new(), |at| arrived[..at + HEAD_END.len()].to_vec());
+    from.consume(head.len());
     for _ in 0..HEADERS_MAX {
-        read_line(from, &mut head).await?;
-        if head.ends_with(b"\r\n\r\n") {
+        if head.ends_with(HEAD_END) {
             break;
         }
+        read_line(from, &mut head).await?;
     }
     let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
     let mut parsed = httparse::Response::new(&mut headers);

@@ -20,6 +20,8 @@ use crate::workload::{Node, Part};
 const WAITS_MAX: usize = 128;
 const WAIT_QUERY: &str = "&wait_ms=1000";
 const WAIT_PAUSE_MIN: Duration = Duration::from_millis(2);
+/// An order that is made alone finds its code and data out of the caches. So many take well under a millisecond.
+const ORDERS_MADE_AT_ONCE: usize = 64;
 /// How often a plant's memory is sampled and an ordinary part's reading is timed.
 const SAMPLE_PERIOD_US: i64 = 100_000;
 
@@ -130,18 +132,22 @@ impl Plant<'_> {
 
     /// Sends each order when it is due, whether or not earlier ones have their receipts.
     async fn submit_all(&self, orders: impl Iterator<Item = Order>) -> Result<()> {
-        let due = stream::iter(orders.filter(|order| !self.answered.contains(&order.key))).then(|order| async {
+        let orders = orders.filter(|order| !self.answered.contains(&order.key));
+        let mut orders = orders.map(|order| (self.share.workload.order_json(&order), order));
+        let batches = std::iter::repeat_with(move || Vec::from_iter(orders.by_ref().take(ORDERS_MADE_AT_ONCE)));
+        let due = stream::iter(batches.take_while(|batch| !batch.is_empty()).flatten()).then(|(body, order)| async {
             self.clock.until(order.due_us).await;
-            Ok(order)
+            Ok((body, order))
         });
-        due.try_for_each_concurrent(None, |order| self.submit(order)).await
+        // Once a task has used up its budget, tokio would have each further request polled in vain, again and again.
+        tokio::task::unconstrained(due.try_for_each_concurrent(None, |(body, order)| self.submit(order, body))).await
     }
 
-    async fn submit(&self, order: Order) -> Result<()> {
+    async fn submit(&self, order: Order, body: String) -> Result<()> {
         let (part, late_us) = (order.steps[0].part, self.clock.now_us() - order.due_us);
         let is_probe = matches!(part, Part::HoldProbe { .. });
         let api = if is_probe { &self.probes } else { &self.api };
-        let (receipt, answer) = api.order_with_tries(self.share.workload.order_json(&order)).await?;
+        let (receipt, answer) = api.order_with_tries(body).await?;
         let delay_us = self.clock.now_us() - order.due_us;
         let (kind, accepted) = (order.steps[0].action.kind(), receipt.verdict == "accepted");
         if answer.refused && is_probe {
