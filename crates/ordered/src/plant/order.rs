@@ -120,7 +120,8 @@ impl WaitingOrder {
 
     /// The order is the line with this number in a stream. The lines must be submitted in turn.
     pub fn in_stream(self, stream: &Arc<OrderStream>, number: u64) -> WaitingOrder {
-        WaitingOrder { stream_line: Some(StreamLine { stream: stream.clone(), number }), ..self }
+        let line = StreamLine { stream: stream.clone(), number, parts: self.part_hashes.clone() };
+        WaitingOrder { stream_line: Some(line), ..self }
     }
 
     /// Makes it wait for the earlier orders on these parts too. It must not be in the queue.
@@ -130,7 +131,7 @@ impl WaitingOrder {
 
     /// Tells its stream that it has a receipt, or this refusal.
     pub(crate) fn close_line(&self, refusal: Option<&Error>) {
-        self.stream_line.iter().for_each(|line| line.close(&self.part_hashes, refusal));
+        self.stream_line.iter().for_each(|line| line.close(refusal));
     }
 
     /// Fails if it would pass an earlier line of its stream that has been refused, or dropped for want of a client.

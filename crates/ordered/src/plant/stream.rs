@@ -20,17 +20,19 @@ pub struct OrderStream(Mutex<BTreeMap<(u64, u64), Option<Code>>>);
 pub(crate) struct StreamLine {
     pub stream: Arc<OrderStream>,
     pub number: u64,
+    /// The hashes of the parts that the order names.
+    pub parts: Arc<[u64]>,
 }
 
 impl StreamLine {
-    /// Notes that the order on these parts waits for a tick.
-    pub fn open(&self, parts: &[u64]) {
-        self.stream.0.lock().extend(parts.iter().map(|part| ((*part, self.number), None)));
+    /// Notes that the order waits for a tick.
+    pub fn open(&self) {
+        self.stream.0.lock().extend(self.parts.iter().map(|part| ((*part, self.number), None)));
     }
 
     /// Notes that the order has its receipt, or this refusal.
-    pub fn close(&self, parts: &[u64], refusal: Option<&Error>) {
-        let (mut lines, keys) = (self.stream.0.lock(), parts.iter().map(|part| (*part, self.number)));
+    pub fn close(&self, refusal: Option<&Error>) {
+        let (mut lines, keys) = (self.stream.0.lock(), self.parts.iter().map(|part| (*part, self.number)));
         match refusal.filter(|error| error.may_pass()) {
             Some(error) => lines.extend(keys.map(|key| (key, Some(error.kind())))),
             None => keys.for_each(|key| _ = lines.remove(&key)),

@@ -20,12 +20,12 @@ struct State {
 
 impl Inbox {
     /// True if the core must be woken.
-    pub fn post(&self, order: WaitingOrder, reply: Reply<OrderAnswer>) -> bool {
+    pub fn post(&self, orders: impl IntoIterator<Item = Posted>) -> bool {
         let mut state = self.0.lock();
         if state.is_closed {
             return false;
         }
-        state.orders.push((order, reply));
+        state.orders.extend(orders);
         let gathered = state.orders.len();
         state.quiet.take_if(|quiet| gathered > *quiet).is_some()
     }

@@ -20,10 +20,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
-use twinlaw_runtime::{Authority, Code, Error, ORDER_BYTES_MAX, OrderAnswer, OrderLines, OrderStream, WaitingOrder};
+use twinlaw_runtime::{
+    Authority, Code, Error, ORDER_BYTES_MAX, OrderAnswer, OrderLines, OrderStream, Reply, WaitingOrder,
+};
 
 /// The network's thread serves others after so many lines, or so many of their bytes.
-const TURN_LINES: usize = 128;
+const TURN_LINES: usize = 256;
 const TURN_BYTES: usize = 64 << 10;
 /// Answers go to the connection in pieces of at most this size.
 const PIECE_BYTES: usize = 64 << 10;
@@ -174,6 +176,7 @@ impl Streaming {
     /// Submits the lines of one turn.
     async fn take_lines(&mut self) {
         let (lines_max, bytes_max) = (self.taken.len() + TURN_LINES, self.taken_bytes + TURN_BYTES);
+        let mut submitted = Vec::<(_, Reply<OrderAnswer>)>::new();
         self.stop = self.stop.take().or_else(|| self.pass.check().err().map(Problem));
         while self.stop.is_none() && self.has_room() && self.taken.len() < lines_max && self.taken_bytes < bytes_max {
             let mut line = self.lines.take();
@@ -181,12 +184,12 @@ impl Streaming {
                 self.lines.feed(None);
                 line = self.lines.take();
             }
-            let Some((number, json)) = line else { return };
+            let Some((number, json)) = line else { break };
             let (size_bytes, (reply, answer)) = (json.as_ref().map_or(0, Bytes::len), oneshot::channel());
             let order = match async { orders::parse(&self.api, &self.pass, json?).await }.await {
                 Ok(order) => {
                     let line = order.clone().for_client(&self.client).in_stream(&self.stream, number);
-                    self.api.runtime.submit(line.under(self.pass.clone()), Box::new(|it| drop(reply.send(it))));
+                    submitted.push((line.under(self.pass.clone()), Box::new(|it| drop(reply.send(it)))));
                     Some(order)
                 }
                 Err(Problem(error)) => {
@@ -199,6 +202,7 @@ impl Streaming {
             self.taken_bytes += size_bytes;
             self.taken.push_back(Taken { number, size_bytes, order, answer });
         }
+        self.api.runtime.submit_all(submitted);
     }
 
     /// Answers the first line with `first`, and those after it whose answers have come too.

@@ -133,7 +133,7 @@ impl Entry {
 
 #[derive(Default)]
 pub(super) struct Queue {
-    entries: BTreeMap<Ticket, Entry>,
+    entries: BTreeMap<Ticket, Box<Entry>>,
     /// Each part that a queued order names, with that order.
     lines: BTreeSet<(u64, Ticket)>,
     /// Those that a tick can take now and that do not go last, and the holds among them.
@@ -176,7 +176,8 @@ impl Queue {
     }
 
     pub fn has_due(&self, put_off: &BTreeSet<u64>) -> bool {
-        self.oldest_due(put_off).is_some()
+        let has_one = |due| self.first_apart(due, put_off).is_some();
+        has_one(&self.due) || (self.streamed.is_worth_a_tick() && has_one(&self.streamed.due))
     }
 
     fn oldest_due(&self, put_off: &BTreeSet<u64>) -> Option<Ticket> {
@@ -251,7 +252,7 @@ impl Queue {
     /// Marks and lists the orders that hold up, at any remove, one that needs no touch and came by `came_ms`.
     pub fn mark_in_the_way(&mut self, came_ms: u64) -> Vec<Ticket> {
         let (mut wanted, mut marked) = (BTreeSet::<u64>::new(), Vec::new());
-        for (ticket, Entry { submitted, .. }) in self.entries.iter_mut().rev() {
+        for (ticket, submitted) in self.entries.iter_mut().rev().map(|(ticket, it)| (ticket, &mut it.submitted)) {
             submitted.is_in_the_way = submitted.order.lines().iter().any(|part| wanted.contains(part));
             marked.extend(submitted.is_in_the_way.then_some(*ticket));
             if submitted.is_in_the_way || (!submitted.order.needs_touch() && submitted.since_ms <= came_ms) {
@@ -267,7 +268,7 @@ impl Queue {
             self.look_ms = now_ms + PARKED_LOOK_MS;
             let mut authorities = Authorities::default();
             for ticket in self.held_up.clone() {
-                let Entry { submitted: Submitted { order, .. }, stage, .. } = &self.entries[&ticket];
+                let Entry { submitted: Submitted { order, .. }, stage, .. } = &*self.entries[&ticket];
                 if *stage == Stage::Warming {
                     continue;
                 }
@@ -288,19 +289,21 @@ impl Queue {
 
     fn insert(&mut self, submitted: Submitted, stage: Stage) {
         let (ticket, mut behind, mut is_stuck) = (submitted.ticket, 0, false);
-        submitted.order.stream_line.iter().for_each(|line| line.open(submitted.order.lines()));
+        submitted.order.stream_line.iter().for_each(|line| line.open());
         for part in submitted.order.lines().iter().copied() {
-            let before = self.lines.range((part, 0)..(part, ticket)).next_back();
-            is_stuck |= before.is_some_and(|(_, before)| self.held_up.contains(before));
             match self.first_in_line(part) {
-                Some(first) if first < ticket => behind += 1,
+                Some(first) if first < ticket => {
+                    let before = self.lines.range(..(part, ticket)).next_back();
+                    is_stuck |= before.is_some_and(|(_, before)| self.held_up.contains(before));
+                    behind += 1;
+                }
                 Some(first) => self.change(first, |entry| entry.behind += 1),
                 None => {}
             }
             self.lines.insert((part, ticket));
         }
         self.size_bytes += submitted.order.size_bytes();
-        let mut entry = Entry { submitted, stage, behind, is_stuck };
+        let mut entry = Box::new(Entry { submitted, stage, behind, is_stuck });
         entry.settle();
         self.list(ticket, &entry, true);
         self.entries.insert(ticket, entry);
@@ -308,7 +311,7 @@ impl Queue {
     }
 
     fn first_in_line(&self, part: u64) -> Option<Ticket> {
-        self.lines.range((part, 0)..=(part, Ticket::MAX)).next().map(|(_, ticket)| *ticket)
+        self.lines.range((part, 0)..).next().filter(|(of, _)| *of == part).map(|(_, ticket)| *ticket)
     }
 
     /// Adds an entry to the sets that it belongs in, or takes it out of them.
@@ -361,9 +364,8 @@ impl Queue {
         let was_long =
             entry.stage == Stage::Parked || entry.submitted.must_ask_again || entry.submitted.warmed.is_some();
         for part in entry.submitted.order.lines().iter().copied() {
-            let was_first = self.first_in_line(part) == Some(ticket);
             self.lines.remove(&(part, ticket));
-            if let Some(next) = self.first_in_line(part).filter(|_| was_first) {
+            if let Some(next) = self.first_in_line(part).filter(|next| *next > ticket) {
                 self.change(next, |entry| {
                     entry.behind -= 1;
                     entry.submitted.must_ask_again |= was_long;

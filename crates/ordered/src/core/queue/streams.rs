@@ -12,7 +12,7 @@ use twinlaw_exchange::Class;
 /// Streams start a job to warm their orders only while fewer jobs than this do so.
 pub(super) const WARMING_MAX: usize = 2;
 const LOADING_JOBS_MAX: usize = 2;
-/// The orders of one job. They are worth a tick.
+/// The orders of one job.
 const LOADED_ORDERS_MAX: usize = 64;
 /// No more are loaded while so many are due, or the cache might let go of their lanes before their tick.
 const DUE_MAX: usize = 256;
@@ -31,14 +31,18 @@ pub(super) struct Streamed {
     loaded_ms: u64,
 }
 
+impl Streamed {
+    /// A tick costs as much as a few dozen orders, so it waits to be filled while jobs are loading more.
+    pub fn is_worth_a_tick(&self) -> bool {
+        self.due.len() >= DUE_MAX / 2 || self.loading_jobs == 0
+    }
+}
+
 /// Makes any refusal of a stream's order known to the lines after it.
 pub(in crate::core) fn telling_its_stream(order: &WaitingOrder, reply: Reply<OrderAnswer>) -> Reply<OrderAnswer> {
-    if order.stream_line.is_none() {
-        return reply;
-    }
-    let order = order.clone();
+    let Some(line) = order.stream_line.clone() else { return reply };
     Box::new(move |answer| {
-        answer.as_ref().err().into_iter().for_each(|refusal| order.close_line(Some(refusal)));
+        answer.as_ref().err().into_iter().for_each(|refusal| line.close(Some(refusal)));
         reply(answer);
     })
 }

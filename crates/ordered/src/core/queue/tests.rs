@@ -195,3 +195,18 @@ fn a_streams_order_that_comes_back_ahead_of_another_clients_no_longer_goes_last(
     taken.into_iter().for_each(|submitted| queue.put_back(submitted, false));
     assert_eq!(keys(&queue.take(80, &NONE)), ["B", "hold", "A"]);
 }
+
+#[test]
+fn a_refused_line_leaves_nobody_waiting_on_a_part_that_it_only_read() {
+    let (mut queue, stream) = (Queue::default(), Arc::default());
+    let [assembly, component] =
+        [("A", 1), ("C", 2)].map(|(it, line)| order(it, "release", &[it], 0).in_stream(&stream, line));
+    queue.submit(assembly.clone(), Some(telling_its_stream(&assembly, Box::new(drop))), 0);
+    load_streamed(&mut queue);
+    let mut taken = queue.take(8, &NONE).remove(0);
+    taken.order.take_turns_on(component.part_hashes().to_vec());
+    queue.put_back(taken, false);
+    queue.take(8, &NONE).remove(0).answer(Err(twinlaw_replica::Error::new(twinlaw_replica::Code::Deferred, "waited")));
+    let awaited = |part| component.stream_line.as_ref().unwrap().awaited_lanes([part].into_iter());
+    assert!(awaited("C") == Ok(Vec::new()) && awaited("A").is_err());
+}
