@@ -6,6 +6,7 @@ mod loading;
 mod object;
 mod order;
 mod patch;
+mod plan;
 mod seen;
 mod stamp;
 mod ties;

@@ -1,19 +1,15 @@
 use super::object::Value;
 use super::patch::instant;
+use super::plan::{cut_out_plans, plan};
 use super::stamp::{self, PEOPLE, from_text};
 use super::{BadInput, Fault, Place, without_byte_order_mark};
 use crate::state::{RECALLS, Withdrawal, ascending};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{
-    Action, Characteristic, Disposition, Fields, Plan, Resolved, STAMP_FIELD, Step, Suspect, Taken, Voided, key_id,
-    order_id,
+    Action, Disposition, Plan, Resolved, STAMP_FIELD, Step, Suspect, Taken, Voided, key_id, order_id,
 };
-use twinlaw_history::{Domain, EntryId, Hash, KeyId, OrderId, PlanId};
-
-/// The encoded size of one plan.
-const MAX_PLAN_BYTES: usize = 8 << 20;
+use twinlaw_history::{EntryId, Hash, KeyId, OrderId, PlanId};
 
 const COMMON: &[&str] = &["kind", "part", "expect", "fields"];
 const KINDS: &[(&str, &[&str])] = &[
@@ -54,15 +50,19 @@ impl Order {
 
     pub fn parse(json: &[u8]) -> Result<Order, BadInput> {
         let of_order = |fault: Fault| fault.at(Place::Order);
-        let value = Value::parse(without_byte_order_mark(json));
+        let json = without_byte_order_mark(json);
+        let cut = cut_out_plans(json);
+        let (json, plan_texts) = cut.as_ref().map_or((json, &[][..]), |(rest, texts)| (rest.as_bytes(), texts));
+        let value = Value::parse(json);
         let value = value.map_err(|error| of_order(format!("malformed JSON: {error}").into()))?;
         let (order, steps) = Order::without_steps(&value).map_err(of_order)?;
-        order.with_steps(steps)
+        order.with_steps(steps, plan_texts)
     }
 
-    pub(super) fn with_steps(mut self, steps: &[Value<'_>]) -> Result<Order, BadInput> {
+    /// `plan_texts` has the text of each step's plan, where that was cut out.
+    pub(super) fn with_steps(mut self, steps: &[Value<'_>], plan_texts: &[Option<&str>]) -> Result<Order, BadInput> {
         for (index, value) in steps.iter().enumerate() {
-            self.push(value).map_err(|fault| fault.at(Place::Step(index)))?;
+            self.push(value, plan_texts.get(index).copied().flatten()).map_err(|fault| fault.at(Place::Step(index)))?;
         }
         self.id = order_id(&self.key, &self.by, self.steps());
         Ok(self)
@@ -168,15 +168,15 @@ impl Order {
         Ok((order, o.required("steps", filled_list)?))
     }
 
-    fn push(&mut self, value: &Value<'_>) -> Result<(), Fault> {
+    fn push(&mut self, value: &Value<'_>, plan_text: Option<&str>) -> Result<(), Fault> {
         let o = value.object()?;
         let name = |key| o.required(key, Value::name).map(str::to_owned);
         let text = || o.required("text", Value::text).map(str::to_owned);
         let action = match o.kind(KINDS, COMMON)? {
             "revise" => {
                 let (revision, demands) = (name("revision")?, o.fields("demands")?);
-                let (id, plan) = o.required("characteristics", |lines| plan(lines, demands))?;
-                self.plans.entry(id).or_insert_with(|| Arc::new(plan));
+                let (id, plan) = o.required("characteristics", |lines| plan(lines, plan_text, demands))?;
+                self.plans.insert(id, plan);
                 Action::Revise { revision, plan: id, needs: o.optional("needs", stamp::needs)? }
             }
             "hold" => Action::Hold { reference: name("ref")?, text: text()? },
@@ -272,34 +272,4 @@ fn resolved(step: &Value<'_>) -> Result<Resolved, Fault> {
                 .into())
         }
     }
-}
-
-fn plan(value: &Value<'_>, demands: Fields) -> Result<(PlanId, Plan), Fault> {
-    let lines = value.list()?.iter().enumerate();
-    let lines =
-        lines.map(|(index, line)| characteristic(line).map_err(|fault| fault.within(format_args!("[{index}]"))));
-    let plan = Plan::new(lines.collect::<Result<_, _>>()?).map_err(|error| error.to_string())?.demanding(demands);
-    match plan.to_cbor() {
-        bytes if bytes.len() <= MAX_PLAN_BYTES => Ok((PlanId(Domain::Plan.hash(&bytes)), plan)),
-        bytes => Err(Fault::too_large(format!("too long: {} bytes, and the limit is {MAX_PLAN_BYTES}", bytes.len()))),
-    }
-}
-
-fn characteristic(value: &Value<'_>) -> Result<Characteristic, Fault> {
-    let o = value.object()?;
-    o.allow(
-        &["characteristic", "nominal", "lower", "upper", "unit", "requirement", "required"],
-        &["fields", "demands"],
-    )?;
-    Ok(Characteristic {
-        name: o.required("characteristic", Value::name)?.to_owned(),
-        required: o.optional("required", Value::bool)?.unwrap_or(true),
-        lower: o.optional("lower", Value::decimal)?,
-        upper: o.optional("upper", Value::decimal)?,
-        unit: o.optional("unit", Value::label)?.map(str::to_owned),
-        nominal: o.optional("nominal", Value::decimal)?,
-        requirement: o.optional("requirement", Value::text)?.map(str::to_owned),
-        fields: o.fields("fields")?,
-        demands: o.fields("demands")?,
-    })
 }

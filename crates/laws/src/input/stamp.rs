@@ -54,7 +54,7 @@ impl SigningRequest {
             ))
         };
         let (credential, role, operation, steps) = head().map_err(|fault: Fault| fault.at(Place::Request))?;
-        let order = Order::new(String::new(), String::new(), Vec::new(), []).with_steps(steps)?;
+        let order = Order::new(String::new(), String::new(), Vec::new(), []).with_steps(steps, &[])?;
         Ok(SigningRequest { credential, role: role.to_owned(), operation: operation.map(str::to_owned), order })
     }
 }
