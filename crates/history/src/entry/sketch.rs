@@ -20,6 +20,7 @@ pub struct Sketch<'a> {
     /// It is a further value or has some.
     pub is_tied: bool,
     pub row_mark: u64,
+    pub has_source: bool,
 }
 
 impl<'a> Sketch<'a> {
@@ -42,11 +43,12 @@ impl<'a> Sketch<'a> {
         let (gauge, unit) = (text(r, fields > 5)?, text(r, fields > 6)?);
         let (mut fails_itself, mut judges_itself, mut sample) = (false, false, None);
         let (mut stated, mut is_tied, mut row_mark) = (FieldsRef::default(), false, 0);
+        let mut has_source = false;
         if fields > 7 {
             let verdict = Option::<super::Verdict>::decode(r)?;
             sample = text(r, fields > 8)?;
             let limits = (decimal(r, fields > 9)?, decimal(r, fields > 10)?);
-            let _source = text(r, fields > 11)?;
+            has_source = text(r, fields > 11)?.is_some();
             if fields > 12 {
                 stated = if r.null() { stated } else { FieldsRef::read_again(r)? };
                 for _ in 13..fields.min(15) {
@@ -69,6 +71,7 @@ impl<'a> Sketch<'a> {
             fields: stated,
             is_tied,
             row_mark,
+            has_source,
         })
     }
 }
@@ -122,6 +125,7 @@ mod tests {
             let is_outside = has(0) && (has(5) && integer < 1 || has(6) && integer > 9);
             let expected = Sketch {
                 at_ms: -1,
+                has_source: has(8),
                 fields,
                 is_tied: has(11) || has(12),
                 row_mark: has(13).into(),

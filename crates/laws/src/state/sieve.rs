@@ -82,6 +82,8 @@ pub(crate) struct Passed {
     /// The zone in which those were read, and whether by an earlier release. Two of either may make copies that no mark shows.
     zone: Option<i64>,
     is_earlier: Option<bool>,
+    /// One that was sifted out has a `source`.
+    pub has_a_source: bool,
 }
 
 impl Passed {
@@ -277,6 +279,7 @@ impl Sifted {
                 if !measure.fields.is_empty() && index >= range.start && stated.last() != Some(&measure.fields) {
                     stated.push(measure.fields);
                 }
+                passed.has_a_source |= measure.has_source;
                 positions.pass(r.offset() - start.offset());
                 continue;
             }

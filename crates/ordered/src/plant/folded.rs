@@ -294,6 +294,9 @@ impl FoldedLane {
                 state.fold_waiting_patches();
             }
             state.prepare(is_for_release);
+            if is_for_release && state.has_a_file_and_a_strike() {
+                state.fold_waiting_patches();
+            }
         }
     }
 

@@ -125,8 +125,9 @@ impl State {
     /// If not, no value is in question.
     pub fn has_a_file_and_a_strike(&self) -> bool {
         let sifted = self.sifted();
-        let loads = &sifted.evidence.loads;
-        loads.may_have_a_file() && !(self.decisions.strikes.times.is_empty() && loads.amended.is_empty())
+        let (evidence, loads) = (&sifted.evidence, &sifted.evidence.loads);
+        loads.may_have_a_file(evidence.passed.has_a_source || !evidence.sources.is_empty())
+            && !(self.decisions.strikes.times.is_empty() && loads.amended.is_empty())
     }
 
     /// None unless the part would have a further fault without its values in question.
@@ -199,5 +200,32 @@ impl State {
         let supposed = &mut Arc::make_mut(&mut other.decisions).supposed;
         fates.for_each(|(id, fate)| supposed.insert(id, fate));
         other
+    }
+}
+
+#[cfg(all(test, feature = "testing"))]
+mod tests {
+    use crate::testing::Site;
+    use crate::{Laws, replay};
+    use serde_json::json;
+
+    /// The inquiry folds a lane in full for each release, so a lane of an early release must not get it for its schema alone.
+    #[test]
+    fn an_early_lane_with_a_void_may_have_a_file_only_if_a_value_has_a_source() {
+        let order = |key, step| json!({"key": key, "by": "q", "steps": [step]}).to_string();
+        for (source, value) in [None, Some("run.csv:2")].into_iter().flat_map(|it| [(it, "1"), (it, "3")]) {
+            let mut site = Site::default();
+            site.laws = Laws::Three;
+            let line = json!({"characteristic": "C", "upper": "2"});
+            site.order(&order("a", json!({"kind": "revise", "part": "P", "revision": "A", "characteristics": [line]})));
+            let measure =
+                json!({"kind": "measure", "part": "P", "characteristic": "C", "value": value, "source": source});
+            site.record(&measure.to_string());
+            site.order(&order("b", json!({"kind": "void", "part": "P", "gauge": "G", "text": "bent"})));
+            let sifted = replay(&site.log.iter().cloned().collect(), &|id: &_| site.plans.get(id).cloned()).unwrap();
+            for state in [sifted, site.state("P")] {
+                assert_eq!(state.has_a_file_and_a_strike(), source.is_some(), "{source:?} {value}");
+            }
+        }
     }
 }

@@ -110,8 +110,10 @@ impl Loads {
         }
     }
 
-    pub(super) fn may_have_a_file(&self) -> bool {
-        self.has_unmarked_runs || !self.starts.is_empty()
+    /// `has_a_source` is whether any value of an unmarked run may have a `source`.
+    pub(super) fn may_have_a_file(&self, has_a_source: bool) -> bool {
+        let has_a_trace = has_a_source || !self.amended.is_empty() || !self.replaced.is_empty();
+        !self.starts.is_empty() || (self.has_unmarked_runs && has_a_trace)
     }
 
     pub(super) fn runs(&self) -> impl Iterator<Item = &LoadedRun> {
