@@ -210,7 +210,7 @@ impl WaitingOrder {
         self.releases() && !self.order.allow_stale()
     }
 
-    pub(crate) fn releases(&self) -> bool {
+    pub fn releases(&self) -> bool {
         self.order.steps().any(|(_, step)| matches!(step.action, Action::Release { .. }))
     }
 }

@@ -114,7 +114,7 @@ async fn find_undone(
     asked_ms: &mut Option<u64>,
     undone: &mut Vec<String>,
 ) -> Answer<()> {
-    let heard = hear_plants(api, &order, asked_ms).await;
+    let heard = if order.releases() { hear_plants(api, &order, asked_ms).await } else { Ok(()) };
     for first in (0..order.kinds().count()).step_by(STEPS_PER_LOOK) {
         let asked = order.clone();
         let look = api.reads.read(move |it| Ok(it.undone(&asked, first..first + STEPS_PER_LOOK)?));
