@@ -66,6 +66,8 @@ pub struct World {
     pub timing: Timing,
     /// For the nodes that are added from now on.
     pub tuning: Tuning,
+    /// After each turn of each core. That reads all that waits there, so a measurement of a large backlog turns it off.
+    pub checks_invariants: bool,
     rng: Rng,
     /// For when a job's syncs end, so that their number changes no other draw.
     sync_rng: Rng,
@@ -93,6 +95,7 @@ impl World {
         World {
             timing: Timing::default(),
             tuning: Tuning::default(),
+            checks_invariants: true,
             root: Identity::found(random_key(&mut rng)),
             network: Network::new(rng.u64(..)),
             places: Default::default(),

@@ -2,6 +2,7 @@
 
 use super::disk_guard::{Guarded, on_core};
 use super::fibre::Fibre;
+use super::traffic::Traffic;
 use super::{Event, Pending, Site, World, random_key};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -357,7 +358,7 @@ impl World {
             Task::Advance if now_ms >= running.advance_ms => self.advance(process),
             Task::Advance | Task::Resume => return false,
             Task::Input(call) | Task::Apply(call) => {
-                on_core(|| call(&mut running.core));
+                Traffic::time(&mut self.traffic, node, "ns in the core", || on_core(|| call(&mut running.core)));
                 // Whatever else is due now comes first, as in one of the threaded driver's batches.
                 self.advance_at(node, now_ms);
             }
@@ -376,7 +377,7 @@ impl World {
         let (replica, machine) = (self.replica(process.node).clone(), &mut self.nodes[process.node.0]);
         let own_tips = || replica.store().ahead().tips(replica.identity().id());
         let before = own_tips();
-        let (delay_ms, next) = match work.resume() {
+        let (delay_ms, next) = match Traffic::time(&mut self.traffic, process.node, "ns in jobs", || work.resume()) {
             Ok(done) => (left_ms, Task::Apply(done)),
             Err(work) => {
                 let share_ms = self.sync_rng.u64(..=left_ms);
@@ -408,8 +409,10 @@ impl World {
         self.traffic.iter_mut().for_each(|traffic| traffic.count(&[process.node], "turns of the core"));
         let running = self.nodes[process.node.0].running.as_mut().expect("only a running node has tasks");
         running.core.exchange().set_load_percent(if is_slowed { 90 } else { 20 });
-        on_core(|| running.core.advance());
-        running.core.exchange().check_invariants();
+        Traffic::time(&mut self.traffic, process.node, "ns in the core", || on_core(|| running.core.advance()));
+        if self.checks_invariants {
+            running.core.exchange().check_invariants();
+        }
         running.advance_ms = u64::MAX;
         let wake_ms = running.started_ms + running.core.wake_ms();
         let outputs: Vec<_> = std::iter::from_fn(|| running.core.poll()).collect();
