@@ -47,16 +47,20 @@ pub fn text_of(pack: &[u8]) -> Option<Vec<u8>> {
     is_bare.then(|| [&pack[..BARE_UNIQUE.start], &pack[BARE_UNIQUE.end..]].concat())
 }
 
+#[inline(always)]
 fn common_len(a: &[u8], b: &[u8]) -> usize {
-    let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0);
-    for (word, (a, b)) in words.enumerate() {
+    let mut len = 0;
+    while let (Some(a), Some(b)) = (a[len..].first_chunk(), b[len..].first_chunk()) {
         let difference = u64::from_le_bytes(*a) ^ u64::from_le_bytes(*b);
         if difference != 0 {
-            return 8 * word + difference.trailing_zeros() as usize / 8;
+            return len + difference.trailing_zeros() as usize / 8;
         }
+        len += 8;
     }
-    let whole = a.len().min(b.len()) / 8 * 8;
-    whole + a[whole..].iter().zip(&b[whole..]).take_while(|(a, b)| a == b).count()
+    while a.get(len).is_some_and(|byte| b.get(len) == Some(byte)) {
+        len += 1;
+    }
+    len
 }
 
 impl Dictionary {
@@ -90,16 +94,17 @@ impl Dictionary {
         let (mut written, mut copied, mut at) = (0, 0, 0);
         while at < text.len() {
             let (earlier, rest) = text.split_at(at);
-            let len_from = |from| common_len(source(&self.bytes, earlier, from), rest);
             let in_step = copied + at - written;
-            let (mut from, mut len) = (in_step, len_from(in_step));
+            let (mut from, mut len) = (in_step, common_len(source(&self.bytes, earlier, in_step), rest));
             if rest.len() >= HASHED_BYTES {
                 let own = std::mem::replace(&mut own_places[hash(rest, OWN_BITS)], at as u16);
                 if len < GOOD_COPY_BYTES {
                     let mut to_beat = (len + PLACE_BYTES).max(HASHED_BYTES - 1);
-                    let places =
-                        self.places[hash(rest, BUCKET_BITS)].into_iter().chain([own + DICTIONARY_BYTES as u16]);
-                    for (place, found) in places.map(|place| (place.into(), len_from(place.into()))) {
+                    let mut places = [own + DICTIONARY_BYTES as u16; BUCKET_PLACES + 1];
+                    places[..BUCKET_PLACES].copy_from_slice(&self.places[hash(rest, BUCKET_BITS)]);
+                    for place in places {
+                        let place = usize::from(place);
+                        let found = common_len(source(&self.bytes, earlier, place), rest);
                         if found > to_beat {
                             (from, len, to_beat) = (place, found, found);
                         }
@@ -122,6 +127,7 @@ impl Dictionary {
 }
 
 /// What a copy from this place may take. The places of the text so far follow those of the dictionary.
+#[inline(always)]
 fn source<'a>(dictionary: &'a [u8], text: &'a [u8], from: usize) -> &'a [u8] {
     from.checked_sub(DICTIONARY_BYTES).map_or(dictionary.get(from..), |own| text.get(own..)).unwrap_or_default()
 }
