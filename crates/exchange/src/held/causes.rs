@@ -65,6 +65,8 @@ pub(super) struct Causes {
     rounds: BTreeMap<Start, LinkId>,
     /// The suffixes that have come so far in the transfer on each link.
     arrived: BTreeMap<LinkId, Vec<Spool>>,
+    /// When the standing links whose suffixes wait are next stirred. Each then walks over those, as does the sweep of checklists.
+    stirring_ms: u64,
 }
 
 /// The wants for these lanes, each with a locator of what the log has there.
@@ -302,14 +304,21 @@ impl Held {
 
     /// Lets links go on that were held up by a grace, or whose suffixes have been admitted meanwhile.
     pub fn sweep_askings(&mut self, node: &mut Node, owed: &Owed) {
-        self.checklists.sweep();
         self.log_at_hello.retain(|id, _| node.links().contains_key(id));
         let due = self.ahead.due_tablets(node.now_ms());
         if !due.is_empty() {
             node.link_ids(|link| due.contains(&link.peer.id())).into_iter().for_each(|id| node.stir(id));
         }
+        let are_all_due = node.now_ms() >= self.causes.stirring_ms;
+        if are_all_due {
+            self.checklists.sweep();
+            self.causes.stirring_ms = node.now_ms() + super::waiting::rest_after_walk_ms(self.room.len());
+        }
         self.causes.links.retain(|id, asking| {
             let waits = |writer: &WriterId| self.room.of(*writer).next().is_some();
+            if !are_all_due && node.link(*id).is_some_and(|link| !link.once) {
+                return true;
+            }
             if asking.writers.iter().any(waits) {
                 node.stir(*id);
             }

@@ -4,14 +4,13 @@ use super::Held;
 use super::shelf::previous_of;
 use crate::level::FIRST_TIP;
 use crate::message::ChainTip;
-use twinlaw_history::{Hash, Role, SealNumber, Tip, WriterId};
+use twinlaw_history::{Hash, SealNumber, Tip, WriterId};
 use twinlaw_store::Verified;
 
 impl Held {
     /// Each row of ticks that are on the shelf and have yet to be read: the seal before it, and its last.
     pub fn shelved_ticks(&self) -> impl Iterator<Item = (Option<Tip>, ChainTip)> {
-        let is_tick = |it: &Verified| it.seals().last().is_some_and(|it| it.role == Role::Plant);
-        let ticks = self.room.stretches().filter(move |(first, _)| first.is_open() && is_tick(first.suffix()));
+        let ticks = self.room.tick_stretches().filter(|(first, _)| first.is_open());
         ticks.map(|(first, last)| (previous_of(first.suffix(), last.0), last))
     }
 

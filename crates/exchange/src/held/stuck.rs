@@ -8,6 +8,7 @@ use super::copies::Listed;
 use super::resting::resting_on;
 use super::room::{Stage, Waiting, key_of, name_of};
 use super::survey::{Finding, Lack, Survey, is_loose};
+use super::waiting::rest_after_walk_ms;
 use super::{Event, Held};
 use crate::fetch::Fetch;
 use crate::message::ChainTip;
@@ -20,6 +21,8 @@ use twinlaw_history::{Hash, Position, Role, WriterId};
 use twinlaw_store::{Error, LogPosition, Missing, Verified};
 
 const CLOSED_GAPS_NOTE: &str = "closed-gaps";
+/// A look costs about this many walks over all that waits.
+const LOOK_WALKS: u64 = 3;
 
 /// See [`Held::note_closed_gaps`].
 pub(super) struct ClosedGaps {
@@ -220,7 +223,7 @@ impl Held {
         let ids: BTreeSet<_> = stuck.iter().map(|suffix| suffix.id()).collect();
         let is_old = !ids.is_empty() && now_ms >= last.surveyed_ms + node.tuning().survey_again_ms;
         let must_survey = is_old || last.is_stale || ids != last.ids;
-        self.stuck.look_ms = now_ms + tuning.stuck_look_ms;
+        self.stuck.look_ms = now_ms + tuning.stuck_look_ms.max(LOOK_WALKS * rest_after_walk_ms(self.room.len()));
         self.copies.keep_links(|id| node.links().contains_key(id));
         self.room.by_part.set_stuck(ids.clone());
         let must_wait = self.stuck.is_busy || self.vigil.is_busy() || now_ms < self.stuck.rested_ms;

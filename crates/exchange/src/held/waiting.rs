@@ -12,6 +12,13 @@ use twinlaw_store::{Missing, Verified};
 
 /// With more chains than this waiting, their causes are looked for at each sweep and not at each commit.
 const EAGER_CHAINS_MAX: usize = 64;
+/// A walk over what waits is followed by a millisecond's rest for each so many steps. So a backlog of any size takes the same
+/// small share of the state machine's time.
+const STEPS_PER_RESTING_MS: usize = 20;
+
+pub(super) fn rest_after_walk_ms(steps: usize) -> u64 {
+    (steps / STEPS_PER_RESTING_MS) as u64
+}
 
 /// How many of a chain's suffixes are tried again at once: more while some chain's all get in, and otherwise fewer. Ticks
 /// wait for a batch, so the more chains it has, the fewer of each it takes.
@@ -31,6 +38,8 @@ pub(crate) struct Retries {
     looked_ms: u64,
     deferred_ms: u64,
     expired_ms: u64,
+    /// When causes may next be asked for.
+    asking_ms: u64,
     /// Those on their way to the shelf.
     shelving: BTreeSet<ChainTip>,
 }
@@ -114,7 +123,8 @@ impl Held {
 
     pub fn retry_waiting(&mut self, node: &mut Node) {
         let (now_ms, room) = (node.now_ms(), &self.room);
-        let patient = room.heads().len() > EAGER_CHAINS_MAX && now_ms < self.retries.looked_ms + node.tuning().sweep_ms;
+        let rest_ms = node.tuning().sweep_ms.max(rest_after_walk_ms(room.heads().len()));
+        let patient = room.heads().len() > EAGER_CHAINS_MAX && now_ms < self.retries.looked_ms + rest_ms;
         if !self.retries.due || room.is_empty() || patient || self.retries.running == [true; 2] {
             return;
         }
@@ -202,10 +212,13 @@ impl Held {
             let floor = node.view().floor_position();
             self.room.stir(|waiting| std::mem::replace(&mut waiting.floor, floor) != floor || waiting.is_cold());
         }
-        let unasked = self.room.heads().filter(|(_, waiting)| waiting.origin.single && waiting.ask_ms <= now_ms);
         // A plant that is working off its inbox will most likely find the causes there.
-        for key in unasked.filter(|_| !is_inbox_behind).map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.ask_for_cause(node, key);
+        if !is_inbox_behind && now_ms >= self.retries.asking_ms {
+            self.retries.asking_ms = now_ms + rest_after_walk_ms(self.room.heads().len());
+            let unasked = self.room.heads().filter(|(_, waiting)| waiting.origin.single && waiting.ask_ms <= now_ms);
+            for key in Vec::from_iter(unasked.map(|(key, _)| *key)) {
+                self.ask_for_cause(node, key);
+            }
         }
         let is_due = |key: &&ChainTip| {
             self.room.get(key).is_some_and(|waiting| now_ms >= waiting.since_ms + node.tuning().shelve_ms)

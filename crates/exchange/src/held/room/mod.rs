@@ -20,7 +20,7 @@ use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Tip, WriterId};
+use twinlaw_history::{Role, Tip, WriterId};
 use twinlaw_store::{Missing, Verified};
 
 /// Limits on suffixes that wait in memory only. Their sender still has them.
@@ -42,6 +42,8 @@ pub(crate) struct Room {
     pub by_part: Deferred,
     /// The first suffix of each stretch: see [`stretches`].
     starts: BTreeSet<ChainTip>,
+    /// The plants whose ticks have waited here.
+    plants: BTreeSet<WriterId>,
     /// Those that wait in memory only.
     unshelved: BTreeSet<ChainTip>,
     bytes: u64,
@@ -88,6 +90,10 @@ impl Room {
             self.mend_stretches(key);
         }
         self.get(&key)
+    }
+
+    pub fn len(&self) -> usize {
+        self.waiting.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -204,6 +210,7 @@ impl Room {
         times: Times,
     ) -> bool {
         let key = key_of(&suffix).expect("only sealed suffixes are deferred");
+        self.plants.extend(suffix.seals().last().filter(|seal| seal.role == Role::Plant).map(|seal| seal.writer));
         let mut new = Waiting {
             suffix,
             missing,

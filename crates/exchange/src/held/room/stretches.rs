@@ -49,10 +49,11 @@ impl Room {
         found
     }
 
-    /// The first suffix of each stretch, and the key of its last.
-    pub fn stretches(&self) -> impl Iterator<Item = (&Waiting, ChainTip)> {
-        let ends = self.starts.iter().skip(1).map(Excluded).chain([Unbounded]);
-        self.starts.iter().zip(ends).map(|(start, end)| {
+    /// The first suffix of each stretch of ticks, and the key of its last.
+    pub fn tick_stretches(&self) -> impl Iterator<Item = (&Waiting, ChainTip)> {
+        let starts = self.plants.iter().flat_map(|plant| self.starts.range((*plant, FIRST_TIP)..=(*plant, LAST_TIP)));
+        starts.map(|start| {
+            let end = self.starts.range((Excluded(start), Unbounded)).next().map_or(Unbounded, Excluded);
             let last = self.waiting.range((Included(start), end)).next_back().expect("it has its start").0;
             (&self.waiting[start], *last)
         })
@@ -140,7 +141,7 @@ mod tests {
                 assert!(ticks.iter().all(|(tip, _)| gapless.contains(*tip) == walked.contains(tip)), "seed {seed}");
                 assert_eq!(Vec::from_iter(gapless.tips()), walked, "seed {seed}");
                 let mut all = room.all().peekable();
-                for (first, last) in room.stretches() {
+                for (first, last) in room.tick_stretches() {
                     while let Some((key, it)) = all.next_if(|(key, _)| **key <= last) {
                         assert_eq!((it.is_open(), it.is_adopted()), (first.is_open(), first.is_adopted()));
                         assert!(std::ptr::eq(room.stretch_start(*key).unwrap(), first), "seed {seed}");

@@ -114,7 +114,8 @@ impl Shelf {
 
     /// The ends of the chains on the shelf, of one writer or of all.
     pub fn tips(&self, of: Option<WriterId>) -> Vec<ChainTip> {
-        let shelved = self.ends.iter().filter(|((writer, _), _)| of.is_none_or(|of| of == *writer));
+        let [first, last] = [0, 0xff].map(|byte| of.unwrap_or(WriterId([byte; 32])));
+        let shelved = self.ends.range((first, FIRST_TIP)..=(last, LAST_TIP));
         let before = shelved.clone().filter_map(|((writer, _), copies)| Some((*writer, copies.last()?.previous?)));
         let before: BTreeSet<_> = before.collect();
         shelved.map(|(tip, _)| *tip).filter(|tip| !before.contains(tip)).collect()
