@@ -92,6 +92,8 @@ pub struct Enrolment {
     grants: Arc<Vec<Grant>>,
     fleet: FleetId,
     id: WriterId,
+    /// That of the last grant. Each suffix asks for it several times, and the grants are seldom in the processor's cache.
+    role: Role,
     checker: Checker,
 }
 
@@ -99,7 +101,7 @@ impl Enrolment {
     fn new(grants: Vec<Grant>) -> Self {
         let fleet = FleetId(Domain::Fleet.hash(&grants[0].key));
         let own = &grants[grants.len() - 1];
-        Enrolment { id: own.id(fleet), checker: Checker::new(own.key), fleet, grants: grants.into() }
+        Enrolment { id: own.id(fleet), role: own.role, checker: Checker::new(own.key), fleet, grants: grants.into() }
     }
 
     fn own(&self) -> &Grant {
@@ -128,7 +130,7 @@ impl Enrolment {
     }
 
     pub fn role(&self) -> Role {
-        self.own().role
+        self.role
     }
 
     /// How many more grants can follow its own.

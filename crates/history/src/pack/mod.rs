@@ -60,14 +60,21 @@ impl Pack {
     /// Checks many packs' signatures at once where that is quicker, so that [`Pack::verify`] need not. Each comes with
     /// its writer's enrolment.
     pub fn check_signatures<'a>(packs: impl Iterator<Item = (&'a mut Pack, &'a Enrolment)>, signers: &Signers) {
-        let (mut flags, mut signed) = (Vec::new(), Vec::new());
+        let (mut flags, mut signed, mut rare) = (Vec::new(), Vec::new(), 0);
+        // Only a plant signs often enough for a table.
+        let mut packs = Vec::from_iter(packs);
+        packs.sort_by_key(|(_, author)| author.role() == crate::Role::Plant);
         for (Pack { head, tip, is_signed, .. }, author) in packs {
             if let Some((seal, tip)) = head.seal().zip(tip.as_ref()).filter(|(seal, _)| seal.writer == author.id()) {
                 signed.push((author.key(), &tip.id.0, &seal.signature));
                 flags.push(is_signed);
+                rare += usize::from(author.role() != crate::Role::Plant);
             }
         }
-        flags.into_iter().zip(signers.confirm(&signed)).for_each(|(is_signed, is_valid)| *is_signed = is_valid);
+        flags
+            .into_iter()
+            .zip(signers.confirm_after_rare(&signed, rare))
+            .for_each(|(is_signed, is_valid)| *is_signed = is_valid);
     }
 
     /// Where its seal stands.

@@ -60,13 +60,22 @@ impl Signers {
 
     /// For each, true if it is known to be valid. False says nothing.
     pub(crate) fn confirm(&self, all: &[Signed<'_>]) -> Vec<bool> {
+        self.confirm_after_rare(all, 0)
+    }
+
+    /// The same, where the first `rare` are by keys that sign too seldom to be given tables.
+    pub(crate) fn confirm_after_rare(&self, all: &[Signed<'_>], rare: usize) -> Vec<bool> {
+        let rare = if self.keys_max == 0 { all.len() } else { rare };
+        let count_rare = |claims: &[Claim<'_>]| claims.partition_point(|claim| claim.index < rare);
         confirm_by(all, |claims, points| {
             #[cfg(target_arch = "x86_64")]
-            let claims = match super::lanes::wide().or(super::lanes::narrow().filter(|_| self.keys_max == 0)) {
-                Some(in_lanes) => in_lanes(claims, points),
-                None => claims,
-            };
-            self.by_tables(claims, points);
+            match (super::lanes::wide(), super::lanes::narrow()) {
+                (Some(in_lanes), _) => _ = in_lanes(claims, points),
+                (None, Some(in_lanes)) => _ = in_lanes(&claims[..count_rare(claims)], points),
+                (None, None) => {}
+            }
+            points.resize(points.len().max(count_rare(claims)), None);
+            self.by_tables(&claims[points.len()..], points);
         })
     }
 

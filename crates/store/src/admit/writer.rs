@@ -243,7 +243,7 @@ impl<'a> Writer<'a> {
         };
         records.iter_mut().for_each(|record| *record = start + record.start..start + record.end);
         let Committer { touched, sampler, .. } = &mut *self.committer;
-        sampler.add(&plan)?;
+        sampler.add(&plan, &self.working)?;
         touched.extend(plan.suffix.facts().authors.iter().map(|&author| (author, end)));
         let mut order = Vec::with_capacity(plan.members.len());
         for Member { index, places, new_entries } in &plan.members {

@@ -46,16 +46,16 @@ fn check_raw_bytes(packs: impl Iterator<Item = Result<(Option<SealId>, u64)>>, s
     Ok(())
 }
 
-/// As [`verify`] for each, from peers. The signatures of plants' ticks are checked together.
+/// As [`verify`] for each, from peers. The signatures of their first packs are checked together.
 pub(crate) fn verify_all(held: &Snapshot, spools: Vec<Arc<Spool>>) -> Vec<Result<Verified>> {
     let first_pack =
         |spool: &Arc<Spool>| parse(held, spool, spool.in_memory_bytes().and(spool.spans_from(0).next())?).ok();
     let mut firsts: Vec<_> = spools.iter().map(first_pack).collect();
-    let ticks = firsts.iter_mut().flatten().filter_map(|pack| {
-        let author = held.enrolment(pack.seal()?.writer).filter(|author| author.role() == Role::Plant)?;
+    let signed = firsts.iter_mut().flatten().filter_map(|pack| {
+        let author = held.enrolment(pack.seal()?.writer)?;
         Some((pack, author))
     });
-    Pack::check_signatures(ticks, &held.shared.signers);
+    Pack::check_signatures(signed, &held.shared.signers);
     spools.into_iter().zip(firsts).map(|(spool, first)| verify(held, spool, Source::Peer, first)).collect()
 }
 
