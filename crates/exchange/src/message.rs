@@ -60,6 +60,8 @@ pub(crate) enum Message {
     Offers(Vec<Offer>),
     /// The suffix of an offer in a tablet's next message, which may be its hello.
     Enclosed(Enclosed),
+    /// The enclosed suffix that follows has only values that are known to pass.
+    Passing,
     /// A small suffix, unasked. The receiver answers once it is durable there.
     Keep(crate::spread::relay::Parcel),
     /// What a neighbour in the tree has gathered for the receiver. With `up`, the sender hangs under the receiver.
@@ -100,6 +102,11 @@ pub(crate) enum Message {
     Data {
         transfer: TransferId,
         pieces: Vec<(Bytes, bool)>,
+    },
+    /// The same, compressed.
+    SqueezedData {
+        transfer: TransferId,
+        pieces: crate::transfer::Squeezed,
     },
     Credit {
         transfer: TransferId,
@@ -229,9 +236,11 @@ cbor_enum!(Message, "a kind of message" {
     185 => ReadBack { era, places },
     10 => Outcome { writer, tip, outcome },
     11 => Enclosed(enclosed),
+    150 => Passing,
     12 => Want { transfer, want, staged },
     13 => Resumed(transfer),
     14 => Data { transfer, pieces },
+    151 => SqueezedData { transfer, pieces },
     15 => Credit { transfer, bytes },
     16 => End { transfer, end },
     17 => Cancel(transfer),

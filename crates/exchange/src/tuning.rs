@@ -77,6 +77,8 @@ tuning! {
     // Fetching and relaying.
     /// The least time between two messages of relayed ticks to one neighbour, and between two commits of them.
     relay_gather_ms: 4, 1..=40;
+    /// The same at each step of the way for tablets' values that are known to pass, while nothing else is on its way.
+    passing_gather_ms: 30, 1..=30;
     /// How long a keeper waits for the tree to bring a tick too, beyond three such gaps, before it relays that tick itself.
     relay_late_ms: 30, 0..=200;
     /// How long a plant may leave a ping unanswered, beyond its round trip, and still be chosen as a relay.
@@ -141,8 +143,10 @@ tuning! {
     // Tablets and photos.
     /// A connected tablet seals at most this often.
     seal_gap_ms: 200, 10..=500;
-    /// The same while it has only values that are known to pass.
-    passing_gap_ms: 1_900, 10..=1_900;
+    /// The same while it has only values that are known to pass. Those may then gather four times, and all that is within 1.9 s.
+    passing_gap_ms: 1_780, 10..=1_780;
+    /// The least time from a plant's last tick to one that has only witnesses of connected tablets' seals.
+    witness_gap_ms: 500, 0..=1_000;
     /// The least time between two saves of what a tablet has delivered.
     delivered_save_ms: 10_000, 500..=20_000;
     /// How soon a connected tablet offers again what no second plant has. It doubles while nothing happens.

@@ -129,6 +129,7 @@ impl Fetch {
             return Err("too many comparisons are under way here; try again later");
         }
         let (spans, shown) = node.chains(|chains| turn(chains, spans));
+        self.probes.on_shown(if opening { 0 } else { shown.len() });
         let listed = |span: &Span| if let Span::Tips { tips, .. } = span { tips.len() } else { 0 };
         self.listed_tips += spans.iter().map(listed).sum::<usize>();
         let finished = !spans.iter().any(Span::is_question);

@@ -14,19 +14,32 @@ use twinlaw_history::Role;
 /// gap is at least this for each of those.
 const PROBE_MS_PER_SUFFIX: u64 = 4;
 const PROBE_MS_MAX: u64 = 15_000;
+/// A busy tablet's chain costs a comparison more, since it lies deep among thousands. So the gap is also this for each tip that
+/// the last one showed. Such a tip may be lost and not on its way, so only so many of them count.
+const PROBE_MS_PER_TIP: u64 = 10;
+const DIFFERING_MAX: u64 = 100;
+/// A peer is favoured for this long after its last stream brought something. Every plant would otherwise go on favouring the
+/// one that it first caught up with.
+const FAVOURED_MS: u64 = 10_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Probes {
     looked_ms: u64,
     probed_ms: u64,
     count: u64,
-    /// The peer whose last stream brought something. It may be the only way to the rest of the fleet.
-    fruitful: Option<LinkId>,
+    /// The peer whose last stream brought something, and when. It may be the only way to the rest of the fleet.
+    fruitful: Option<(LinkId, u64)>,
+    /// How many tips the latest comparison has shown that were not here. Nearly all of those were on their way.
+    differing: u64,
 }
 
 impl Probes {
-    pub fn on_fruitful(&mut self, link: LinkId) {
-        self.fruitful = Some(link);
+    pub fn on_fruitful(&mut self, link: LinkId, now_ms: u64) {
+        self.fruitful = Some((link, now_ms));
+    }
+
+    pub fn on_shown(&mut self, tips: usize) {
+        self.differing = self.differing.max(DIFFERING_MAX.min(tips as u64));
     }
 }
 
@@ -58,15 +71,17 @@ impl Fetch {
             return;
         }
         // A plant that lags gets ticks in no other way.
-        let under_way = if self.is_lagging(node) { 0 } else { self.under_way(holders) };
+        let gap_ms = (self.under_way(holders) * PROBE_MS_PER_SUFFIX).max(self.probes.differing * PROBE_MS_PER_TIP);
+        let gap_ms = if self.is_lagging(node) { 0 } else { gap_ms };
         let probes = &mut self.probes;
         probes.looked_ms = now_ms;
-        if now_ms < probes.probed_ms + PROBE_MS_MAX.min(under_way * PROBE_MS_PER_SUFFIX) {
+        if now_ms < probes.probed_ms + PROBE_MS_MAX.min(gap_ms) {
             return;
         }
-        (probes.probed_ms, probes.count) = (now_ms, probes.count + 1);
+        (probes.probed_ms, probes.count, probes.differing) = (now_ms, probes.count + 1, 0);
         let peers = node.link_ids(|link| can_probe(node, link));
-        let fruitful = probes.fruitful.filter(|id| probes.count.is_multiple_of(2) && peers.contains(id));
+        let fruitful = probes.fruitful.filter(|(_, since_ms)| now_ms < since_ms + FAVOURED_MS).map(|(id, _)| id);
+        let fruitful = fruitful.filter(|id| probes.count.is_multiple_of(2) && peers.contains(id));
         if let Some(id) = fruitful.or_else(|| node.rng().choice(peers)) {
             probe(node, id);
         }

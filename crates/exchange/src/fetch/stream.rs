@@ -265,7 +265,7 @@ impl Fetch {
             return Streamed::Short;
         }
         if lacking < tips.len() {
-            self.probes.on_fruitful(id);
+            self.probes.on_fruitful(id, now_ms);
         }
         behind.failures = if lacking == 0 { 0 } else { behind.failures + 1 };
         if lacking == 0 {

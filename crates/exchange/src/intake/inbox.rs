@@ -21,6 +21,8 @@ pub(crate) struct Pushed {
     pub link: Option<LinkId>,
     /// That plant waits to hear that it is durable here.
     pub keep: bool,
+    /// It has only a tablet's values that are known to pass.
+    pub is_passing: bool,
 }
 
 /// How soon a suffix is to be imported. Only one that is to be kept passes others.
@@ -63,6 +65,8 @@ pub(crate) struct Inbox {
     relayed: Line,
     kept: Line,
     due_ms: u64,
+    /// The same while only passing values wait, which is none once anything else has come.
+    passing_due_ms: Option<u64>,
     is_paused: bool,
     /// Some of those that wait may have come by another way meanwhile.
     is_stale: bool,
@@ -71,6 +75,7 @@ pub(crate) struct Inbox {
 impl Inbox {
     /// With `jumps`, it does not wait behind those that were relayed, though it may build on them.
     pub fn push(&mut self, pushed: Pushed, jumps: bool, now_ms: u64) {
+        self.passing_due_ms.take_if(|_| !pushed.is_passing);
         let line = if jumps { &mut self.kept } else { &mut self.relayed };
         line.bytes += cost(&pushed);
         line.suffixes.push_back((now_ms, pushed));
@@ -81,7 +86,7 @@ impl Inbox {
 
     /// What has come is not to wait for company.
     pub fn rush(&mut self) {
-        self.due_ms = 0;
+        (self.due_ms, self.passing_due_ms) = (0, None);
     }
 
     /// While it is paused, only the suffixes that are to be kept are taken.
@@ -106,12 +111,13 @@ impl Inbox {
 
     /// When the next batch should be taken, if there is one.
     pub fn due_ms(&self) -> Option<u64> {
-        (self.kept.bytes > 0 || (self.relayed.bytes > 0 && !self.is_paused)).then_some(self.due_ms)
+        let due_ms = self.due_ms.max(self.passing_due_ms.unwrap_or(0));
+        (self.kept.bytes > 0 || (self.relayed.bytes > 0 && !self.is_paused)).then_some(due_ms)
     }
 
     /// The relayed ones come first, since the others may build on them. They share an fsync with all that come in the
-    /// next `gather_ms`.
-    pub fn take(&mut self, now_ms: u64, gather_ms: u64) -> Vec<Pushed> {
+    /// next `gather_ms`, or in the next `passing_ms` if those are all passing values.
+    pub fn take(&mut self, now_ms: u64, gather_ms: u64, passing_ms: u64) -> Vec<Pushed> {
         let mut batch = Vec::new();
         if self.due_ms().is_some_and(|due_ms| due_ms <= now_ms) {
             if !self.is_paused {
@@ -120,6 +126,7 @@ impl Inbox {
             }
             self.kept.take_into(&mut batch);
             self.due_ms = if self.due_ms().is_some() { 0 } else { now_ms + gather_ms };
+            self.passing_due_ms = (self.relayed.bytes + self.kept.bytes == 0).then_some(now_ms + passing_ms);
         }
         batch
     }
@@ -130,11 +137,13 @@ mod tests {
     use super::*;
 
     fn push(inbox: &mut Inbox, numbers: std::ops::Range<u64>, keep: bool) {
-        numbers.for_each(|n| inbox.push(Pushed { bytes: Bytes::new(), link: Some(LinkId(n)), keep }, keep, 0));
+        numbers.for_each(|n| {
+            inbox.push(Pushed { bytes: Bytes::new(), link: Some(LinkId(n)), keep, is_passing: false }, keep, 0)
+        });
     }
 
     fn take(inbox: &mut Inbox, now_ms: u64) -> Vec<u64> {
-        inbox.take(now_ms, 10).into_iter().filter_map(|pushed| Some(pushed.link?.0)).collect()
+        inbox.take(now_ms, 10, 30).into_iter().filter_map(|pushed| Some(pushed.link?.0)).collect()
     }
 
     #[test]

@@ -76,6 +76,8 @@ pub(crate) struct Origin {
     pub handed: bool,
     /// It came in answer to a want for its own chain, or as a push, so its sender is worth asking for its causes.
     pub single: bool,
+    /// Its tablet has said that it has only values that are known to pass. That only lets it wait for company.
+    pub is_passing: bool,
 }
 
 /// How the suffixes from one source are to be imported.
@@ -101,6 +103,8 @@ struct Queue {
     /// It has waited for the archive in vain, so from now on what is cold is deferred.
     is_impatient: bool,
     awaits_archive: bool,
+    /// See [`Origin::is_passing`].
+    is_passing: bool,
 }
 
 #[derive(Default)]
@@ -119,9 +123,9 @@ pub(crate) struct Intake {
     commits: commits::Commits,
     /// A job is importing a group.
     is_grouping: bool,
-    /// The earliest time for the next, and whether any suffix waits for that.
-    grouped_ms: u64,
-    awaits_group: bool,
+    /// When the last one began, and when the next is due for the suffixes that wait.
+    grouped_ms: Option<u64>,
+    group_due_ms: Option<u64>,
 }
 
 /// What a suffix counts against its queue. It is never nothing, so that empty ones cannot come without end.
@@ -137,6 +141,11 @@ impl Intake {
         queue.spools.push_back((Arc::new(Arrival::new(spool, matches!(source, Source::File(_)))), origin));
     }
 
+    /// See [`Origin::is_passing`]. It goes for all that this source has brought.
+    pub fn set_passing(&mut self, source: Source, is_passing: bool) {
+        self.queues.entry(source).and_modify(|queue| queue.is_passing = is_passing);
+    }
+
     /// When small suffixes that are gathering should be imported.
     pub fn wake_ms(&self) -> Option<u64> {
         let gathered_ms = match self.pushed_under_way() {
@@ -145,7 +154,7 @@ impl Intake {
                 self.inbox.due_ms().map(|due_ms| due_ms.max(self.overlap_ms)).filter(|_| count < PUSHED_BATCHES_MAX)
             }
         };
-        let grouped_ms = (self.awaits_group && !self.is_grouping).then_some(self.grouped_ms);
+        let grouped_ms = self.group_due_ms.filter(|_| !self.is_grouping);
         gathered_ms.into_iter().chain(grouped_ms).chain(self.commits.wake_ms()).min()
     }
 
@@ -188,7 +197,7 @@ impl Intake {
     }
 
     pub fn push_unasked(&mut self, pushed: Pushed, turn: Turn, now_ms: u64) {
-        let jumps = pushed.keep && turn != Turn::Last;
+        let jumps = pushed.keep && !pushed.is_passing && turn != Turn::Last;
         self.inbox.push(pushed, jumps, now_ms);
         if turn == Turn::Now {
             self.inbox.rush();
@@ -220,9 +229,11 @@ impl Intake {
         }
         self.pushed += 1;
         let is_stale = self.inbox.is_stale();
-        for Pushed { bytes, link, keep } in self.inbox.take(node.now_ms(), gather_ms) {
+        for Pushed { bytes, link, keep, is_passing } in
+            self.inbox.take(node.now_ms(), gather_ms, node.tuning().passing_gather_ms)
+        {
             if keep || !is_stale || !is_logged(node, &bytes) {
-                let origin = Origin { link, tablet: None, keep, handed: false, single: true };
+                let origin = Origin { link, tablet: None, keep, handed: false, single: true, is_passing };
                 self.push(Source::Pushed(self.pushed), Spool::from(Vec::from(bytes)), Some(origin));
             }
         }
@@ -243,11 +254,18 @@ impl Intake {
         terms: impl Fn(Source) -> Terms,
     ) -> Vec<(Class, Work)> {
         let (mut work, mut group) = (Vec::new(), Vec::new());
-        self.awaits_group = false;
+        let may_group = |source: &Source, queue: &Queue| {
+            node.role() == Role::Plant && queue.bytes <= GROUPED_BYTES && is_from_tablet(*source)
+        };
+        let gap_ms = |queue: &Queue| if queue.is_passing { node.tuning().passing_gather_ms } else { GROUP_GAP_MS };
+        let waiting = self.queues.iter().filter(|(source, queue)| !queue.busy && may_group(source, queue));
+        let due_ms = waiting.map(|(_, queue)| self.grouped_ms.map_or(0, |last_ms| last_ms + gap_ms(queue))).min();
+        let is_group_due = !self.is_grouping && due_ms.is_some_and(|due_ms| due_ms <= node.now_ms());
+        self.group_due_ms = None;
         for (source, queue) in self.queues.iter_mut().filter(|(_, queue)| !queue.busy) {
-            let may_group = node.role() == Role::Plant && queue.bytes <= GROUPED_BYTES && is_from_tablet(*source);
-            if may_group && (self.is_grouping || node.now_ms() < self.grouped_ms || group.len() >= BATCH_SUFFIXES) {
-                self.awaits_group = true;
+            let may_group = may_group(source, queue);
+            if may_group && (!is_group_due || group.len() >= BATCH_SUFFIXES) {
+                self.group_due_ms = due_ms;
                 continue;
             }
             let terms = terms(*source);
@@ -268,7 +286,7 @@ impl Intake {
             work.extend((!next.is_empty()).then(|| (terms.class, Work::Verify(Early(next), None))));
         }
         if !group.is_empty() {
-            (self.is_grouping, self.grouped_ms) = (true, node.now_ms() + GROUP_GAP_MS);
+            (self.is_grouping, self.grouped_ms) = (true, Some(node.now_ms()));
             work.push((Class::Urgent, Work::Import(Import { batches: group, sharing: Sharing::Small })));
         }
         work.extend(
@@ -329,7 +347,7 @@ impl Queue {
             let raw_bytes = if is_short { spool.raw_bytes(node.host().identity().fleet()).unwrap_or(0) } else { 0 };
             work_bytes += spool.len().max(raw_bytes / USUAL_COMPRESSION);
             arrivals.push(arrival);
-            origins.push(own.unwrap_or(origin));
+            origins.push(own.unwrap_or(Origin { is_passing: self.is_passing, ..origin }));
         }
         self.busy = true;
         // All plants' ticks share one queue, and a start waits for the shelf's.

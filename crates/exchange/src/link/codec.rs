@@ -11,6 +11,7 @@ pub(crate) const NOT_OF_VERSION: &str = "a message is not of protocol version ";
 pub(crate) fn channel(message: &Message) -> Channel {
     match message {
         Message::Resumed(_) | Message::Data { .. } | Message::End { .. } | Message::Response(_) => Channel::Bulk,
+        Message::SqueezedData { .. } => Channel::Bulk,
         Message::Filler(_) | Message::Blocks(_) | Message::Presence { .. } => Channel::Bulk,
         Message::Route(route) if route.suffix.is_some() => Channel::Bulk,
         Message::Held(Talk::NotLevel | Talk::HeadsNoted) => Channel::Bulk,

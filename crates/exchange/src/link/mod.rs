@@ -91,6 +91,8 @@ pub(crate) struct Link {
     pub neighbours: u32,
     /// What a tablet has sent ahead of its offer.
     pub enclosed: Option<crate::tablet::Enclosed>,
+    /// A [`Message::Passing`] has come with that.
+    pub encloses_passes: bool,
     pub vouch: Vouch,
     pub peer_plant: Option<Box<PlantHello>>,
     /// The one that this plant has given the peer.
@@ -133,6 +135,7 @@ impl Link {
             unsaved_history: None,
             neighbours: 0,
             enclosed: None,
+            encloses_passes: false,
             vouch: Vouch::default(),
             peer_plant: None,
             stamp: None,

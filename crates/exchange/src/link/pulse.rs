@@ -50,6 +50,8 @@ pub(crate) struct Pulse {
     heard_ms: u64,
     /// When the first thing was heard since anything was sent.
     listening_ms: Option<u64>,
+    /// When this node last heard something that it had asked for, or that it has answered.
+    talked_ms: u64,
     pinged_ms: u64,
     /// When this node last answered a ping.
     answered_ms: Option<u64>,
@@ -82,6 +84,7 @@ impl Pulse {
         Pulse {
             heard_ms: now_ms,
             listening_ms: None,
+            talked_ms: now_ms,
             pinged_ms: now_ms,
             answered_ms: None,
             asked_ms: None,
@@ -107,6 +110,11 @@ impl Pulse {
 
     pub fn pinged_ms(&self) -> u64 {
         self.pinged_ms
+    }
+
+    /// When both ends last had a sign of life. That stands in for a ping, once the link has been measured.
+    pub fn talked_ms(&self) -> u64 {
+        if self.pings > 0 { self.talked_ms } else { 0 }
     }
 
     pub fn round_trip_ms(&self) -> Option<u64> {
@@ -141,10 +149,11 @@ impl Pulse {
     }
 
     pub fn on_sent(&mut self) {
-        (self.is_used, self.listening_ms) = (true, None);
+        (self.is_used, self.listening_ms, self.talked_ms) = (true, None, self.heard_ms);
     }
 
     pub fn on_heard(&mut self, now_ms: u64) {
+        self.talked_ms = if self.is_used { now_ms } else { self.talked_ms };
         (self.heard_ms, self.asked_ms, self.is_used) = (now_ms, None, false);
         self.listening_ms.get_or_insert(now_ms);
     }

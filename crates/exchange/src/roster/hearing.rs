@@ -107,6 +107,7 @@ impl Peer {
 
 impl Roster {
     pub fn on_talk(&mut self, link: LinkId, from: WriterId, talk: Talk) {
+        self.has_open_talk = true;
         match talk {
             Talk::Ask(number) => self.peers.entry(link).or_insert_with(|| Peer::new(from)).question = Some(number),
             Talk::Account(account) => {
@@ -157,6 +158,11 @@ impl Roster {
         self.disks.claim(node.me(), node.start());
         (self.has_claimed, self.is_saved, self.is_stirred) = (true, false, true);
         node.send_to_plants(&Message::Roster(self.listing()));
+    }
+
+    /// Whether anything has happened that could let an account be given or met. Few of a plant's turns need look at those.
+    pub fn is_in_talks(&self) -> bool {
+        self.is_stirred || self.has_open_talk
     }
 
     pub fn has_questions(&self) -> bool {
@@ -211,6 +217,7 @@ impl Roster {
         let outdated = answers.filter(|(link, (_, saw_clone))| *saw_clone != self.clone_of(node, *link).is_some());
         for (link, (number, _)) in Vec::from_iter(outdated) {
             self.peers.entry(link).and_modify(|peer| _ = peer.question.get_or_insert(number));
+            self.has_open_talk = true;
         }
         let sure = self.peers.iter().filter(|(_, peer)| !peer.is_in_doubt && peer.id != node.me());
         let pairs = sure.filter_map(|(link, _)| Some([*link, self.clone_of(node, *link)?]));
@@ -251,6 +258,7 @@ impl Roster {
                 *met = (!heard.is_in_doubt).then(|| heard.seat.clone());
             }
         }
+        self.has_open_talk = self.peers.values().any(|peer| peer.question.is_some() || !peer.awaited.is_empty());
         // The plants that were heard earlier may have been linked to the clone since.
         if is_seen_twice && self.is_in_doubt {
             self.met.clear();

@@ -115,6 +115,8 @@ pub(crate) struct Roster {
     saved_seat: Option<Disk>,
     /// Something has happened that may let this plant take a step.
     is_stirred: bool,
+    /// Some plant may be owed an account, or have given one that is not yet met.
+    has_open_talk: bool,
     was_ready: bool,
     could_be_ready: bool,
     is_told: bool,
@@ -159,6 +161,7 @@ impl Roster {
             is_seated,
             saved_seat,
             is_stirred: true,
+            has_open_talk: false,
             was_ready: false,
             could_be_ready: false,
             is_told: true,

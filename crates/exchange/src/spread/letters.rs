@@ -20,6 +20,7 @@ pub(crate) enum Word {
     Ask(Ask),
     Echo(Echo),
     /// A keeper has admitted this tick. Its writer has no use for fewer than `of` such letters, and waits for that many.
+    /// Nothing waits for a letter `of` none.
     Kept {
         tick: ChainTip,
         of: u32,
@@ -132,8 +133,9 @@ impl Spread {
     }
 
     /// Tells the plant on this link that its tick is admitted here, in the way that it last asked.
-    pub fn answer_kept(&mut self, node: &mut Node, link: LinkId, tick: ChainTip) {
+    pub fn answer_kept(&mut self, node: &mut Node, link: LinkId, tick: ChainTip, is_passing: bool) {
         match self.asked_by_tree.get(&link) {
+            _ if is_passing => self.post(node, link, Word::Kept { tick, of: 0 }),
             Some(&of) => self.post(node, link, Word::Kept { tick, of }),
             None => Word::Kept { tick, of: 1 }.send_directly(node, link),
         }

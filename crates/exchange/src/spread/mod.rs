@@ -153,7 +153,10 @@ impl Spread {
         } else if seal.role == Role::Tablet && suffix.size_bytes() <= PUSH_BYTES_MAX {
             // The nearest plant's answer tells the tablet that two plants have it.
             let keeper = node.nearest_plants().first().copied().filter(|_| origin.link.is_some());
-            self.flood(node, suffix, keeper.as_slice(), &[]);
+            match origin.is_passing.then(|| unasked_bytes(suffix)).flatten() {
+                Some(bytes) => self.flood_passing(node, bytes, keeper),
+                None => self.flood(node, suffix, keeper.as_slice(), &[]),
+            }
             node.notify(Notice::Settled { start: None, parts });
         }
     }

@@ -47,7 +47,7 @@ impl Spread {
         ) {
             (false, ..) if *once && address.is_none() => now_ms >= pulse.pinged_ms() + SYNC_PING_MS,
             (false, ..) if is_tablet && pulse.is_kept_up_by_peer(node.tuning().tablet_ping_ms, now_ms) => false,
-            (false, ..) => now_ms >= pulse.pinged_ms() + node.tuning().tablet_ping_ms,
+            (false, ..) => now_ms >= pulse.pinged_ms().max(pulse.talked_ms()) + node.tuning().tablet_ping_ms,
             (true, ..) if is_timed(id, pulse.pinged_ms()) => true,
             (true, true, true) => pulse.is_ping_due(RELAY_QUIET_MS, now_ms),
             (true, false, false) if !near.contains(id) => pulse.is_ping_due(idle_ms, now_ms),

@@ -22,12 +22,19 @@ enum State {
 pub(crate) struct Sealer {
     state: State,
     sealed_ms: Option<u64>,
+    /// When the last seal began, no link waited for it, and all its values were known to pass.
+    began_with_passes: bool,
 }
 
 impl Sealer {
     /// Whether hellos must wait for a seal.
     pub fn is_owed(&self) -> bool {
         !matches!(self.state, State::Idle | State::Sealing)
+    }
+
+    /// Whether the last seal is sure to have only values that are known to pass. More may have been recorded as it began.
+    pub fn has_only_passes(&self, node: &Node) -> bool {
+        self.began_with_passes && !node.host().is_seal_pressing()
     }
 
     /// Seals without waiting, for an exchange that is about to begin.
@@ -51,12 +58,14 @@ impl Sealer {
             _ => return false,
         };
         self.sealed_ms = Some(node.now_ms());
+        self.began_with_passes = self.state == State::Sealing && !node.host().is_seal_pressing();
         true
     }
 
     pub fn on_sealed(&mut self, node: &mut Node, has_worked: bool) {
         let is_owed = self.state == State::SealingTooEarly && has_worked && node.host().needs_seal();
         self.state = if is_owed { State::Owed } else { State::Idle };
+        self.began_with_passes = false;
         node.stir_silent_links();
     }
 }

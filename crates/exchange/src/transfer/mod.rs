@@ -7,6 +7,7 @@
 //! | `staging`, `spill` | gathering pieces into suffixes, and keeping the start of one on a tablet's disk |
 //! | `rests` | the part that waits before what a full disk could not take is fetched again |
 //! | `upload`, `reader` | the part that sends transfers, and the job that reads their next messages |
+//! | `squeezed` | compressing a backlog for a long link |
 //! | `source`, `causal` | the bytes that answer each want, and their order in a tablet's file |
 
 mod causal;
@@ -17,6 +18,7 @@ mod reader;
 mod rests;
 pub(crate) mod source;
 mod spill;
+mod squeezed;
 mod staging;
 #[cfg(test)]
 mod tests;
@@ -27,6 +29,7 @@ pub(crate) use purpose::Purpose;
 pub(crate) use reader::Recipe;
 pub(crate) use rests::{Cargo, Rests};
 pub use source::{write_spool, write_suffix};
+pub(crate) use squeezed::Squeezed;
 pub(crate) use staging::Added;
 pub(crate) use upload::Uploads;
 

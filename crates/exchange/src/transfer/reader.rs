@@ -1,8 +1,8 @@
 //! Cutting the bytes of one transfer into messages, a batch at a time.
 
-use super::cost;
 use super::message::{End, Staged};
 use super::source::{Piece, Pieces};
+use super::{Squeezed, cost};
 use crate::Problem;
 use crate::link::encode;
 use crate::message::{Message, TransferId};
@@ -46,7 +46,7 @@ impl Reader {
         Reader { recipe, staged, pieces: None, rest: None, message_bytes: MESSAGE_BYTES, pins: Pins::default() }
     }
 
-    pub fn read(mut self, transfer: TransferId, hops: u64, is_mesh: bool) -> Batch {
+    pub fn read(mut self, transfer: TransferId, hops: u64, is_mesh: bool, squeezes: bool) -> Batch {
         self.message_bytes = if is_mesh { MESH_MESSAGE_BYTES } else { MESSAGE_BYTES };
         let (mut messages, mut cost_bytes, mut cold) = (Vec::new(), 0, None);
         let next = match self.fill(transfer, &mut messages, &mut cost_bytes) {
@@ -58,7 +58,14 @@ impl Reader {
             }
             Err(error) => Err(End::Failed(Problem::deferred(format!("the peer cannot read its copy: {error}")))),
         };
-        Batch { messages: messages.iter().map(|message| encode(hops, message)).collect(), cost_bytes, cold, next }
+        let squeezed = |message: &Message| match message {
+            Message::Data { pieces, .. } if squeezes => {
+                Some(Message::SqueezedData { transfer, pieces: Squeezed::of(pieces)? })
+            }
+            _ => None,
+        };
+        let messages = messages.iter().map(|it| encode(hops, squeezed(it).as_ref().unwrap_or(it))).collect();
+        Batch { messages, cost_bytes, cold, next }
     }
 
     fn next(&mut self, bytes_max: u64) -> Result<Option<Piece>, Error> {

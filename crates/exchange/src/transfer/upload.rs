@@ -19,6 +19,8 @@ const PER_LINK_MAX: usize = 256;
 /// wants. A want past these is told to try again later.
 pub(super) const PER_TABLET_MAX: usize = 24;
 const WANT_BYTES_MAX: usize = 16 << 20;
+/// With a shorter round trip, a socket carries a backlog faster than a plant can import it.
+const SQUEEZED_FROM_MS: u64 = 50;
 
 #[derive(Default)]
 struct Upload {
@@ -32,6 +34,8 @@ struct Upload {
     hops: u64,
     peer: WriterId,
     want_bytes: usize,
+    /// It is a stream on a long link, to a plant that can expand it.
+    is_squeezed: bool,
 }
 
 #[derive(Default)]
@@ -58,7 +62,9 @@ impl Uploads {
         let (peer, want_bytes) = (link.peer.id(), want.size_bytes());
         let is_stream = link.mesh && matches!(want, Want::Chains { chains, .. } if chains.len() > 1);
         let (hops, earned_bytes) = (link.hops + 1, if is_stream { BATCH_BYTES } else { u64::MAX });
-        self.open.insert((id, transfer), Upload { earned_bytes, hops, peer, want_bytes, ..Upload::default() });
+        let is_squeezed = is_stream && !link.ends.is_old && link.pulse.least_round_trip_ms() >= Some(SQUEEZED_FROM_MS);
+        self.open
+            .insert((id, transfer), Upload { earned_bytes, hops, peer, want_bytes, is_squeezed, ..Upload::default() });
         let theirs = self.open.values().filter(|upload| upload.peer == peer);
         let is_too_much = (link.peer.role() == Role::Tablet && theirs.clone().count() > PER_TABLET_MAX)
             || theirs.map(|upload| upload.want_bytes).sum::<usize>() > WANT_BYTES_MAX;
@@ -119,9 +125,9 @@ impl Uploads {
             let Some(upload) = self.open.get_mut(&(link, transfer)) else { continue };
             let window = if has_room { full_bytes.min(upload.earned_bytes) } else { BATCH_BYTES };
             let Some(reader) = upload.reader.take_if(|_| upload.unacknowledged_bytes < window) else { continue };
-            let hops = upload.hops;
+            let Upload { hops, is_squeezed, .. } = *upload;
             let then = move |uploads: &mut Self, node: &mut Node, batch| uploads.on_read(node, link, transfer, batch);
-            node.job(Class::Sending, move |_| reader.read(transfer, hops, is_mesh), then);
+            node.job(Class::Sending, move |_| reader.read(transfer, hops, is_mesh, is_squeezed), then);
         }
     }
 

@@ -133,7 +133,7 @@ impl Exchange {
             self.on_held_by_plant(id, seal.writer, seal.tip);
         }
         if origin.keep {
-            self.spread.answer_kept(&mut self.node, id, (seal.writer, seal.tip));
+            self.spread.answer_kept(&mut self.node, id, (seal.writer, seal.tip), origin.is_passing);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Starts the downloads that the fetch asks for, and answers for the tips that they were to bring.
 
 use crate::fetch::{Haste, Next, Pressure, Streamed};
-use crate::message::{ChainTip, Span};
+use crate::message::{ChainTip, Span, TransferId};
 use crate::transfer::Purpose;
 use crate::{Exchange, LinkId, Problem};
 use bytes::Bytes;
@@ -55,10 +55,17 @@ impl Exchange {
     }
 
     /// Takes a suffix that came unasked as if it had been pulled over `link`.
-    pub(super) fn take_unasked(&mut self, link: LinkId, (writer, tip): ChainTip, suffix: Bytes, haste: Haste) {
+    pub(super) fn take_unasked(
+        &mut self,
+        link: LinkId,
+        (writer, tip): ChainTip,
+        suffix: Bytes,
+        haste: Haste,
+    ) -> TransferId {
         let purpose = Purpose::Chain { writer, tips: vec![tip], shelve: self.node.tablet_at(link).is_some() };
         let transfer = self.downloaded(link, purpose, Spool::from(Vec::from(suffix)));
         self.fetch.claim(&self.node, link, writer, transfer, haste);
+        transfer
     }
 
     /// A pull has ended, and all that it brought has been dealt with. `tips` are those that the peer had offered.

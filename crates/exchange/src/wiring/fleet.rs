@@ -204,7 +204,9 @@ impl Exchange {
         if self.node.role() != Role::Plant {
             return;
         }
-        self.settle_accounts();
+        if self.roster.is_in_talks() || self.swept_ms == self.node.now_ms() {
+            self.settle_accounts();
+        }
         self.roster.advance(&mut self.node);
     }
 

@@ -36,7 +36,7 @@ impl Exchange {
 
     /// Whether they are worth a tick by themselves.
     pub fn has_due_witnesses(&self) -> bool {
-        self.has_witnesses() && (self.owed.is_empty() || !self.witnesses.may_wait(self.node.now_ms()))
+        self.witnesses.are_due(&self.node, !self.owed.is_empty())
     }
 
     /// The witnesses from [`Exchange::take_witnesses`] have been sealed, or could not be.
@@ -77,7 +77,7 @@ impl Exchange {
             let is_shift = node.role == Role::Plant
                 && class != Class::Blocking
                 && matches!(purpose, Purpose::Chain { writer, .. } if !node.is_plant(*writer));
-            let origin = Origin { link: Some(link), tablet, keep: false, handed, single };
+            let origin = Origin { link: Some(link), tablet, handed, single, ..Origin::default() };
             Terms { origin, shelve, class, is_stream, is_shift }
         };
         let is_from_tablet = |source| download(source).is_some_and(|(_, (link, _))| node.tablet_at(link).is_some());

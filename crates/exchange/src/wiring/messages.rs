@@ -97,6 +97,7 @@ impl Exchange {
             Message::Enclosed(enclosed) if enclosed.is_small() => link.enclosed = Some(enclosed),
             Message::Enclosed(_) => return Err("an enclosed suffix is too large"),
             _ if !link.greeted => return Err("a hello was expected"),
+            Message::Passing => link.encloses_passes = true,
             Message::Ping { sent_ms, ready } => {
                 link.peer_ready = ready;
                 let (ready, quick) = (self.node.host.is_ready(), self.is_quick());
@@ -238,6 +239,13 @@ impl Exchange {
             Message::Loaded(parts) => self.follower.on_loaded_parts(&mut self.node, id, parts),
             Message::Resumed(transfer) => self.downloads.on_resumed(id, transfer),
             Message::Data { transfer, pieces } => self.on_data(id, transfer, pieces)?,
+            Message::SqueezedData { transfer, pieces } => {
+                let pieces = pieces
+                    .expand()
+                    .filter(|_| link.mesh)
+                    .ok_or("compressed pieces are malformed, or not from a plant")?;
+                self.on_data(id, transfer, pieces)?
+            }
             Message::Credit { transfer, bytes } => self.uploads.on_credit(id, transfer, bytes),
             Message::End { transfer, end } => self.on_end(id, transfer, end),
             Message::Cancel(transfer) => self.uploads.remove(id, transfer),

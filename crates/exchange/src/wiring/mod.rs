@@ -254,6 +254,13 @@ impl Exchange {
             let me = self.node.me;
             let is_fetched = |tip| self.held.missing(me, tip).is_some() || self.fetch.wants.is_coming(me);
             self.lone.on_commit(&self.node, &commit, self.spread.holders(), is_fetched);
+            // An answer below asks another plant about photos, unless the pack is known to cite none. That question also
+            // prepares the word on which a carrier lets go, so only a connected tablet's pack goes without it.
+            let is_standing = |(_, id)| self.node.link(id).is_some_and(|link| !link.once && !link.mesh);
+            let is_trickled = commit.suffix.seals().iter().any(|seal| self.owed.of(seal.writer).any(is_standing));
+            if is_trickled {
+                self.photos.on_commit(&self.node, &commit);
+            }
             for writer in commit.suffix.seals().iter().map(|seal| seal.writer) {
                 if last_commits.get(&writer) != Some(&index) {
                     continue;
@@ -265,7 +272,9 @@ impl Exchange {
             }
             self.asking.on_commit(&mut self.node, &commit);
             self.telling.on_commit(&self.node, &commit, self.touch.as_deref());
-            self.photos.on_commit(&self.node, &commit);
+            if !is_trickled {
+                self.photos.on_commit(&self.node, &commit);
+            }
             self.carrier.on_commit(&self.node, &commit);
             self.offer_commit(&commit);
             self.held.on_commit(&commit);

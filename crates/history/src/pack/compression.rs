@@ -8,7 +8,7 @@ use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size};
 
 pub(super) const LEVEL: i32 = 3;
 /// For what is compressed anew for each reader.
-pub(crate) const QUICK_LEVEL: i32 = 1;
+pub const QUICK_LEVEL: i32 = 1;
 /// Levels below zero leave bytes that repeat nothing as they are.
 pub(super) const MATCHES_ONLY_LEVEL: i32 = -1;
 /// In a frame header's descriptor, and as its window descriptor (RFC 8878, section 3.1.1.1).
@@ -21,14 +21,14 @@ thread_local! {
 }
 
 /// A frame's stored bytes: compressed if that saves an eighth, and otherwise as they are.
-pub(crate) fn compress(raw: &[u8], level: i32) -> Cow<'_, [u8]> {
+pub fn compress(raw: &[u8], level: i32) -> Cow<'_, [u8]> {
     let compress = |zstd: &mut Compressor<'_>| zstd.set_compression_level(level).and_then(|()| zstd.compress(raw));
     let compressed = COMPRESSOR.with_borrow_mut(compress).expect("compressing to memory");
     if compressed.len() < raw.len() - raw.len() / 8 { Cow::Owned(compressed) } else { Cow::Borrowed(raw) }
 }
 
 /// Never uses more than `raw_len` bytes, whatever the compressed bytes claim: one-shot decoding needs no window.
-pub(crate) fn decompress(stored: &[u8], raw_len: usize) -> Result<Cow<'_, [u8]>, Invalid> {
+pub fn decompress(stored: &[u8], raw_len: usize) -> Result<Cow<'_, [u8]>, Invalid> {
     if stored.len() == raw_len {
         return Ok(Cow::Borrowed(stored));
     }

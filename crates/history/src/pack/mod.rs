@@ -6,7 +6,7 @@
 mod as_sent;
 mod bare;
 mod builder;
-pub(crate) mod compression;
+pub mod compression;
 mod decode;
 mod frame;
 mod head;
