@@ -182,11 +182,19 @@ impl Roster {
     /// Asks every plant. Returns a number for [`Roster::has_answered`].
     pub fn call_roll(&mut self, node: &mut Node) -> u64 {
         self.questions += 1;
+        self.extend_roll(node, self.questions);
+        self.questions
+    }
+
+    /// Asks on each link that has had no question since this roll was called.
+    pub fn extend_roll(&mut self, node: &mut Node, roll: u64) {
         for link in node.mesh().to_vec() {
             let Some(id) = node.link(link).map(|it| it.peer.id()) else { continue };
-            self.peers.entry(link).or_insert_with(|| Peer::new(id)).ask(node, link, self.questions);
+            let peer = self.peers.entry(link).or_insert_with(|| Peer::new(id));
+            if peer.asked < roll {
+                peer.ask(node, link, roll);
+            }
         }
-        self.questions
     }
 
     pub(super) fn has_answered(&self, plant: WriterId, roll: u64) -> bool {

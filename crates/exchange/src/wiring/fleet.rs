@@ -102,6 +102,11 @@ impl Exchange {
         self.roster.call_roll(&mut self.node)
     }
 
+    /// Puts a roll call to the plants whose links have opened since.
+    pub fn extend_roll(&mut self, roll: u64) {
+        self.roster.extend_roll(&mut self.node, roll);
+    }
+
     /// Whether each known plant is linked. A plant that may have forgotten some also leaves them time to dial it.
     pub fn expects_no_more_plants(&self) -> bool {
         let is_linked = |id| self.node.plants().any(|link| link.peer.id() == id);

@@ -97,6 +97,7 @@ impl PlantCore {
                 tracing::warn!(plants = listed(&self.counted_plants()), is_forced, "an operator has founded the fleet");
                 (*wait, *until_ms) = (Wait::Save, now_ms + SAVE_MS_MAX);
             }
+            Wait::Roll(number) => self.exchange.extend_roll(number),
             Wait::Save if self.is_list_settled(is_late) && (is_late || !self.exchange.has_a_new_seat()) => {
                 return Ok(Some(true));
             }

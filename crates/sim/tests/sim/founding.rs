@@ -205,3 +205,13 @@ fn an_image_from_before_the_first_tick_waits_though_images_have_taken_its_first_
     assert!(world.run_until(30_000, |world| world.read(plant, "A").is_ok()));
     assert!(!was_wrong, "it is ready without its order");
 }
+
+#[test]
+fn a_roll_call_is_put_to_a_plant_that_links_during_it() {
+    let (mut world, [first, far, _, _, late], _) = founded();
+    world.set_distance(first, far, 700);
+    let (began_ms, founding) = (world.now_ms(), world.begin(first, |core, reply| core.found(true, reply)));
+    world.restart(late);
+    assert_eq!(world.wait(founding).unwrap().plants.len(), 5);
+    assert!(world.now_ms() < began_ms + 4_000);
+}
