@@ -1,12 +1,13 @@
 //! Moves the journal's content into the store, as the next packs of the tablet's chain.
 
+use super::unsealed::Unsealed;
 use super::{Journal, TabletState};
 use crate::Tablet;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Item, Tip, Witness, WriterId, seal_suffix, unsealed_suffix};
+use twinlaw_history::{Item, PLAIN_SCHEMA, Tip, Witness, WriterId, seal_suffix, unsealed_suffix};
 use twinlaw_replica::{Code, Result, Sealed};
 use twinlaw_store::Snapshot;
 
@@ -143,10 +144,7 @@ impl Tablet {
         let open_bytes = if open.is_some() { open_weight_bytes(&snapshot)? } else { 0 };
         // A branch that was left open must be the one that goes on, even if another life's is longer.
         let previous = open.or(*chain).or_else(|| self.best_own_tip(&snapshot));
-        let mut items = Vec::new();
-        for lane in unsealed.lanes.values() {
-            items.extend(lane.runs()?.into_iter().map(|run| Item::Run(Arc::unwrap_or_clone(run))));
-        }
+        let mut items = runs_to_seal(unsealed)?;
         let weight_bytes = open_bytes.saturating_add(unsealed.weight_bytes(items.iter().filter_map(Item::run)));
         let more = occasion == Occasion::Limit && weight_bytes < self.options.shift_bytes;
         let cited = items.iter().filter_map(Item::run).flat_map(|run| &run.summary().photos).map(|(id, _)| *id);
@@ -182,6 +180,20 @@ impl Tablet {
         *chain = Some(tip);
         Ok((Sealed { photos: unsealed.photos.keys().copied().collect(), ..sealed }, more))
     }
+}
+
+/// The stamps that end their lanes come last. They then share frames, and each frame has their credential only once.
+fn runs_to_seal(unsealed: &Unsealed) -> Result<Vec<Item>> {
+    let (mut items, mut stamps) = (Vec::new(), Vec::new());
+    for lane in unsealed.lanes.values() {
+        let runs = lane.runs()?;
+        let plain = runs.iter().rposition(|run| run.schema() <= PLAIN_SCHEMA).map_or(0, |last| last + 1);
+        let mut runs = runs.into_iter().map(|run| Item::Run(Arc::unwrap_or_clone(run)));
+        items.extend(runs.by_ref().take(plain));
+        stamps.extend(runs);
+    }
+    items.append(&mut stamps);
+    Ok(items)
 }
 
 pub(super) fn has_work(journal: &Journal, me: WriterId, snapshot: &Snapshot) -> Result<bool> {
