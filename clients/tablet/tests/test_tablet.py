@@ -190,6 +190,7 @@ def test_threads_share_a_tablet(shop: Shop) -> None:
 
 
 def test_a_person_stamps_offline_and_a_later_value_makes_the_stamp_stale(shop: Shop) -> None:
+    shop.twinlaw("found --data lyon")
     (shop.folder / "ana.badge").write_text(lib.make_badge("correct horse"))
     shop.twinlaw("grant --data lyon ana.badge --fleet fleet --person Ana --role inspector --until 2100-01-01")
     badge = (shop.folder / "ana.badge").read_text()
@@ -202,7 +203,7 @@ def test_a_person_stamps_offline_and_a_later_value_makes_the_stamp_stale(shop: S
         for state in (lib.NeedState.MISSING, lib.NeedState.STALE):
             tablet.record([Measure("A", "bore", "12.70")])
             assert [it.state for it in tablet.work("A").needs] == [state]
-            stamps = tablet.to_sign(badge, "inspector", [lib.Release("A")])
+            stamps = tablet.to_sign(badge, "inspector", [lib.StampedRelease("A")])
             assert "may be released" in stamps[0].summary and not stamps[0].warnings
             with pytest.raises(TabletError.BadInput, match="passphrase"):
                 tablet.stamp(badge, "wrong horse", stamps)

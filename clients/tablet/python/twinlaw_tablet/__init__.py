@@ -24,5 +24,5 @@ Count = _generated.UniffiEnumVariantPatchCount
 Correct = _generated.UniffiEnumVariantPatchCorrect
 
 # The same for `Stamped.RELEASE` and `Stamped.DISPOSE`.
-Release = _generated.UniffiEnumVariantStampedRelease
-Dispose = _generated.UniffiEnumVariantStampedDispose
+StampedRelease = _generated.UniffiEnumVariantStampedRelease
+StampedDispose = _generated.UniffiEnumVariantStampedDispose
