@@ -10,9 +10,10 @@ use site::*;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use twinlaw_history::entry::{Action, Unsigned};
+use twinlaw_history::entry::{Action, Time, Unsigned};
 use twinlaw_history::{Formats, Item, Role, seal_suffix};
 use twinlaw_laws::testing::{Person, warrant};
+use twinlaw_laws::time_text;
 use twinlaw_runtime::*;
 use twinlaw_store::RealDisk;
 
@@ -268,7 +269,7 @@ fn stamped() {
     let ana = Person::warranted_by(&site.root, 1, warrant(1, "Ana Costa", &["inspector"]));
     let mut plants = [None, Some(&ana)].map(|inspector| (finalised_plant(&site), inspector, Costs::default()));
     // In turns, so that both meet the same noise.
-    for round in 0..40 {
+    for round in 0..20 {
         let parts = Vec::from_iter((0..400).map(|index| name(round * 400 + index)));
         for (plant, inspector, costs) in &mut plants {
             costs.add_shift(&site, plant, &parts, *inspector);
@@ -281,6 +282,20 @@ fn stamped() {
         report(&format!("{which} shift, index and catalogue"), costs.tending);
         report(&format!("{which} tick of 8 releases"), costs.releasing);
     }
+}
+
+/// One passing value of each of 125 characteristics, as an inspector records them.
+fn inspections(parts: &[String], rng: &mut Rng) -> Vec<u8> {
+    let mut at_ms = NOW_MS - 8 * 3_600_000;
+    let mut patch = |(part, n)| {
+        at_ms += rng.i64(200..900);
+        let (at, value) = (time_text(Time::saturating_from_unix_ms(at_ms)), format!("{n}.{}", rng.u32(2000..2400)));
+        serde_json::json!({
+            "kind": "measure", "part": part, "characteristic": format!("C{n}"), "value": value, "unit": "mm",
+            "gauge": format!("G-{}", rng.u8(..8)), "by": "insp-20417", "at": at,
+        })
+    };
+    lines(&Vec::from_iter(parts.iter().flat_map(|part| (0..RUN_PATCHES).map(move |n| (part, n))).map(&mut patch)))
 }
 
 fn finalised_plant(site: &Site) -> Node {
@@ -304,15 +319,17 @@ impl Costs {
             maintain(plant);
             while plant.tend_catalogue().unwrap() == Upkeep::More {}
         };
+        let line = |n: usize| serde_json::json!({"characteristic": format!("C{n}"), "lower": n.to_string(), "upper": format!("{n}.5")});
         let plan = |part: &String| {
             let mut step = revise(part);
+            step["characteristics"] = (0..RUN_PATCHES).map(line).collect();
             if inspector.is_some() {
                 step["needs"] =
                     serde_json::json!({"release": ["inspector"], "dispose": ["mrb"], "revise": ["engineer"]});
             }
             step
         };
-        site.accept(plant, &Vec::from_iter(parts.iter().map(plan)));
+        parts.chunks(50).for_each(|parts| drop(site.accept(plant, &Vec::from_iter(parts.iter().map(plan)))));
         tend();
 
         let (tablet, mut rng) = (site.tablet(), Rng::with_seed(self.admitting.len() as u64));
@@ -321,8 +338,7 @@ impl Costs {
         root.into_iter().for_each(|pack| spool.append_pack(&pack.unwrap().bytes).unwrap());
         admit(&tablet, verified(&tablet, spool));
         fetch(&tablet, plant, &Vec::from_iter(parts.iter().map(String::as_str)));
-        let values = parts.iter().flat_map(|part| [part; RUN_PATCHES]);
-        record(&tablet, &Vec::from_iter(values.map(|part| measure(part, &format!("1.{:04}", rng.u32(1..10_000))))));
+        tablet.as_tablet().record(&inspections(parts, &mut rng), None, NOW_MS).unwrap();
         if let Some(person) = inspector {
             let signer = Signer { credential: &person.credential, role: "inspector", operation: None };
             let steps =
