@@ -12,7 +12,8 @@ use twinlaw_laws::testing::{Person, Site, meaning_of, warrant};
 use twinlaw_laws::{Laws, SigningRequest, State, as_text, stamp_json};
 
 static ANA: LazyLock<Person> = LazyLock::new(|| {
-    Person::warranted_by(&ROOT, 20, warrant(20, "registry", &["registrar"])).grant(21, warrant(21, "ana", &["inspector"]))
+    Person::warranted_by(&ROOT, 20, warrant(20, "registry", &["registrar"]))
+        .grant(21, warrant(21, "ana", &["inspector"]))
 });
 
 static STAMPS: LazyLock<Vec<Stamp>> = LazyLock::new(|| {
@@ -52,7 +53,13 @@ pub fn request(input: &[u8]) -> Option<()> {
     operation.as_deref().map(twinlaw_laws::check_role).transpose().ok()?;
     for (part, step) in order.steps() {
         let meaning = state.meaning_of(&step.action, operation.as_deref()).ok()?;
-        let says = Unsigned { credential: credential.clone(), role: role.clone(), evidence: state.evidence_for(&meaning), meaning, at };
+        let says = Unsigned {
+            credential: credential.clone(),
+            role: role.clone(),
+            evidence: state.evidence_for(&meaning),
+            meaning,
+            at,
+        };
         let stamp = decoded::<Stamp>(&says.sign(part, &ANA.key).to_cbor()).expect("an offered stamp is well formed");
         assert!(credential != ANA.credential || stamp.check(ROOT.fleet(), part).is_ok());
     }

@@ -76,7 +76,11 @@ pub fn order_lines_seeds() -> Vec<Vec<u8>> {
 }
 
 pub fn order_seeds() -> Vec<Vec<u8>> {
-    orders().iter().map(|order| order.replace(r#""key":"k"#, r#""min_copies":1,"key":"new"#).into_bytes()).chain(crate::stamps::order_seeds()).collect()
+    orders()
+        .iter()
+        .map(|order| order.replace(r#""key":"k"#, r#""min_copies":1,"key":"new"#).into_bytes())
+        .chain(crate::stamps::order_seeds())
+        .collect()
 }
 
 static PLANT: LazyLock<Arc<Replica>> = LazyLock::new(plant);

@@ -83,7 +83,13 @@ pub fn rebuilt(run: &Run, header: &Header) -> RunBuilder {
 
 pub fn run_seeds() -> Vec<Vec<u8>> {
     let random = History::rich(1, 200).whole.log.into_iter().map(|run| run.bytes().to_vec());
-    items(&plant()).iter().filter_map(Item::run).map(|run| run.bytes().to_vec()).chain(random).chain(crate::stamps::run_seeds()).collect()
+    items(&plant())
+        .iter()
+        .filter_map(Item::run)
+        .map(|run| run.bytes().to_vec())
+        .chain(random)
+        .chain(crate::stamps::run_seeds())
+        .collect()
 }
 
 /// A node's TLS certificate is one of these, and gets these two checks. No key is at hand to sign anything new, so an
