@@ -30,8 +30,8 @@ Three ways to shed them had to be closed:
 - **A receipt of schema 5.** The first draft applied the rules under laws 6 only, so a dishonest plant could have written its
   release under schema 5. The rules now hold under every number of the laws. No older history has needs, so none changes.
 
-One side of a split may release a part under a revision that the other side has given needs. The status rules already make that
-part worse in most such cases. For the rest, plants write the hold `twinlaw/stamp-missing`, from the sweep that looks for struck values.
+A plant that is cut off may dispose of a finding before it has heard of the needs, or accept a stamp before it has heard of the
+withdrawal. If the part then reads `released`, plants write the hold `twinlaw/stamp-missing`, from the sweep that looks for struck values.
 
 ## Withdrawal
 
@@ -56,10 +56,31 @@ demand, and are views and not readings.
 
 ## The badge
 
-`age` was the first thought. PKCS #8 with scrypt won, since `ed25519-dalek` already speaks it, and OpenSSL
-can open it. The Python client's test signs with `openssl`. A node gives out the digest and takes back a signature,
-so no node sees a key or a passphrase.
+`age` was the first thought. PKCS #8 with scrypt won, since it brings fewer crates, and OpenSSL can open it. The Python client's test
+signs with `openssl`. A node gives out the digest and takes back a signature, so no node's API sees a key or a passphrase.
 
 ## Cost
 
-A stamp is checked when a step asks for it, so a lane with no needs pays nothing.
+The aim was that a fleet with no stamps pays nothing, and that a shift with a stamp on every part costs a plant at most 15% more.
+Each shift here has 400 parts and 50,000 values. The machine had a load of about 80 on 32 cores, so plain and stamped shifts took turns.
+
+| median, for one shift | plain | stamped | more | measured by |
+| --- | --- | --- | --- | --- |
+| CPU of the plant that takes it | 78 ms (69 to 109) | 86 ms (64 to 123) | 10% | `benchmark/stamped_shift.py`, 15 shifts |
+| CPU of that plant for the 400 releases | 612 ms (458 to 775) | 776 ms (596 to 973) | 27% | the same |
+| bytes that the tablet sends | 213 kB | 287 kB | 35% | the same |
+| verifying and admitting alone | 5.4 ms | 7.2 ms | 32% | the case `stamped` of `crates/runtime/benches/replica.rs`, 20 shifts |
+| the index and the catalogue alone | 50 ms | 62 ms | 23% | the same |
+
+So the whole process met the aim for CPU, but by less than the noise: a second plant even measured 21% *less* with stamps. The work on one
+thread, with no network or disk, missed the aim. So did the bytes. The extra time for a shift has no hot spot. Each part has a
+second run, and the catalogue has a term for each key of the credential. A stamped release also checks a signature, and hashes the ids of the values.
+
+With no stamps, `laws_speed` gave the same times before and after: 14.9 and 14.6 µs for a release, and 15.2 and 15.7 µs to fold a part.
+
+**A wrong guess.** A mock stamp had compressed to 105 bytes, and the first real ones took 220. Each sat beside its part's values, so each
+frame of four parts had its own copy of the credential. A tablet now seals a shift's stamps together, and one takes 184 bytes. The signature,
+the evidence and the parent's id are 128 of those, and do not compress.
+
+**Not tried.** A stamp could join its part's open run, if that run were of schema 6 from the start. That would save the second run and
+the parent's id, but the values would no longer have the lowest schema that can state them. A tick could also check its releases' signatures in one batch.
