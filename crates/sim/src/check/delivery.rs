@@ -62,7 +62,7 @@ impl Checker {
             theirs.runs().flat_map(|run| run.ids.iter().copied()).filter(|id| !ours.holdings.things.contains(&id.0)),
         );
         demand!("backup", moved.is_subset(&movable), "that of {node} has admitted {:?}", &moved - &movable);
-        let is_whole = ours.holdings.things.is_subset(&theirs.things)
+        let is_whole = ours.holdings.things.iter().all(|thing| theirs.accounts_for(thing, ours.role))
             && ours.holdings.seals.is_subset(&theirs.seals)
             && ours.holdings.shelved().filter_map(|pack| pack.id()).all(|id| theirs.has_on_disk(id));
         demand!("backup", is_whole, "that of {node} lacks some of its log or shelf");

@@ -95,7 +95,7 @@ impl Checker {
         let (machine, fleet) = (&self.machines[&plant], world.root().fleet());
         let lost = machine.holdings.seals.difference(&left.seals).next();
         demand!("eras", lost.is_none(), "{plant} dropped the pack {lost:?}, which its era lacks");
-        let is_kept = |thing| left.things.contains(thing) || left.archived.contains(thing);
+        let is_kept = |thing| left.accounts_for(thing, machine.role);
         demand!("eras", machine.holdings.things.iter().all(is_kept), "{plant} dropped what its era lacks");
         demand!("eras", left.seals == machine.holdings.seals, "{plant} stands on an era that it does not hold");
 

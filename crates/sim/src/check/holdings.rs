@@ -85,6 +85,11 @@ impl Holdings {
         old.into_iter().map(|pack| (pack, false)).chain(logged).collect()
     }
 
+    /// Whether its log or its eras have this. A plant need not keep a photo's bytes once those call the photo archived.
+    pub fn accounts_for(&self, thing: &Thing, role: Role) -> bool {
+        self.things.contains(thing) || (role == Role::Plant && self.archived.contains(thing))
+    }
+
     /// Whether it has let go of this, and not got it back.
     pub fn is_gone(&self, thing: &Thing) -> bool {
         self.let_go.things.contains(thing) && !self.things.contains(thing)

@@ -96,7 +96,7 @@ impl Checker {
     pub(super) fn unsettled_photo(&self) -> Option<String> {
         let delivered = self.delivered_photos();
         self.remaining_plants().find_map(|(plant, machine)| {
-            let is_known = |id: &Thing| machine.holdings.things.contains(id) || machine.holdings.archived.contains(id);
+            let is_known = |id: &Thing| machine.holdings.accounts_for(id, machine.role);
             let lacked =
                 delivered.iter().find(|id| !is_known(&id.0)).map(|id| format!("{plant} lacks the photo {id:?}"));
             lacked.or(machine.photo_files.first().map(|id| format!("{plant} has not let go of {:?}", PhotoId(*id))))

@@ -125,13 +125,13 @@ impl Checker {
 
     /// A node that starts has all that it ever showed or acknowledged.
     pub(super) fn check_recovery(&mut self, world: &World, node: NodeId, earlier: &Holdings) {
-        let Machine { holdings: held, saved, .. } = &self.machines[&node];
+        let Machine { holdings: held, saved, role, .. } = &self.machines[&node];
         let was_in_memory = |id: &SealId| earlier.in_memory.iter().any(|pack| pack.id() == Some(*id));
         let lost = earlier.seals.difference(&held.seals).find(|id| !was_in_memory(id));
         demand!("P1", lost.is_none(), "{node} restarted without the pack {lost:?}, which it had shown");
         // What was sealed only in memory is back in the journal, where it is read below.
         let unsealed: HashSet<_> = earlier.in_memory.iter().flat_map(|pack| pack.things()).collect();
-        let is_kept = |thing| held.things.contains(thing) || unsealed.contains(thing);
+        let is_kept = |thing| held.accounts_for(thing, *role) || unsealed.contains(thing);
         demand!("P1", earlier.things.iter().all(is_kept), "{node} restarted without something that it had shown");
         for id in saved
             .iter()
