@@ -41,21 +41,23 @@ We did not choose holders by a hash of the photo's id. The first holder is where
 
 ## What it gains
 
-One build ran six plants at two sites for 10 s, with 50 small shifts of five photos each, which is the working day's 25 MB/s. The fleet that was not finalised keeps every photo at every plant, and also writes
-eras in the earlier format. Each column is one run on a machine whose cores were all taken, so the bytes and the cores say much, and the times little. Every answer was right in both.
+One build ran six plants of two cores at two sites for 10 s, with 50 reference shifts and 1,000 orders a second. Five photos a shift are the working day's 25 MB/s. The fleet that was not finalised keeps every photo at every plant,
+and also writes eras in the earlier format. Each column is one run of one seed, while other programs took 0.2 to 0.9 of each plant's cores. Every answer was right.
 
-| least and most of six plants | every photo at every plant | photos apart |
-| --- | --- | --- |
-| Sent to peers, MiB | 42 to 274 | 16 to 44 |
-| Peak disk, MiB | 179 to 230 | 15 to 17 |
-| Cores | 0.84 to 1.50 | 0.41 to 0.48 |
-| Of those, for saving and archiving photos | | 0.05 or so |
-| Peak memory, MiB | 304 | 79 |
-| A photo is at two sites: median and p99, s | 1.3, 4.7 | 0.9, 1.7 |
-| A shift is saved: median and p99, s | 0.9, 1.8 | 1.2, 1.7 |
+| | every photo at every plant | photos apart | no photos |
+| --- | --- | --- | --- |
+| Sent to peers by a plant, MiB | 136 to 298 | 50 to 77 | 11 to 26 |
+| A plant's peak disk, MiB | 267 to 294 | 26 to 28 | 26 |
+| A plant's cores | 1.37 to 1.82 | 1.07 to 1.31 | 1.01 to 1.22 |
+| Peak memory, MiB | 443 | 208 | 187 |
+| A photo is at two sites: median and p99, ms | 623, 2,490 | 344, 590 | |
+| A shift is saved | 369, 590 | 344, 516 | 46, 96 |
+| A shift shows at the last plant | 156, 303 | 111, 197 | 92, 139 |
+| An order has its receipt | 37, 121 | 28, 57 | 24, 41 |
+| A hold shows at the last plant | 46, 147 | 26, 51 | 24, 43 |
 
-With four plants and 15 MB/s at a quieter moment, a build with few optimisations saved a shift in 295 ms at the median and 688 at the worst, and had photos at two sites in 0.32 and 0.84 s.
-A tablet's link takes 210 ms for those 5.2 MB. So the target of 300 ms for the slowest shifts is not shown.
+"At two sites" also counts a photo that both archives have, and these were local folders. Photos still cost the others something while the cores are full: a tenth of a core, and 16 ms of a receipt's p99.
+A tablet's link takes 200 ms for the photos, after 46 for the values. So about 100 ms of the median are not explained, and the target of 300 ms is missed. We did not profile that, nor time the smaller choices one by one.
 
 ## Wrong guesses and mistakes
 
@@ -64,6 +66,7 @@ A tablet's link takes 210 ms for those 5.2 MB. So the target of 300 ms for the s
 - It also found that a lone plant never looked in its archives, since that look followed a peer's empty answer.
 - A file that could not be read stayed a copy for ever. Photos now get the same tries as the log, and a file with a lost sector is set aside.
 - Twenty tests filled a plant's log with photos, and so no longer made an era. They use long notes now.
+- A plant may drop a logged photo that another plant has archived meanwhile, on the word of an attested era and with no read-back of its own. Three of the simulator's checks had to learn that.
 
 ## What is left
 
