@@ -45,6 +45,8 @@ For a first look, read these in order:
 - [Import through the socket](import-speed.md)
 - [Making each imported tick and shift cheaper](cheaper-imports.md)
 - [Imports and work lists: no second look at a row, and processors without AVX-512](without-avx-512.md)
+- [Rows from files: each piece is checked once](file-rows.md)
+- [A shift with two values on each part](two-values-a-part.md)
 - [The log's second format: where a batch's proof lives](log-format-2.md)
 - [Refilling a hole in place](refilling-holes.md)
 - [Syncing off the commit lock](syncing-off-the-lock.md)
@@ -145,6 +147,7 @@ For a first look, read these in order:
 - [Work lists: the plant, the link and the tablet side by side](work-lists-side-by-side.md)
 - [Work lists: logged as they were sent, and served from kept ends](lists-as-sent.md)
 - [Work lists: stored frames, and the plant with time to spare](slices-and-full-plants.md)
+- [Work lists of many short lanes](short-lanes.md)
 - [A tablet's disk budget](tablet-budget.md)
 - [The tablet as a library](tablet-library.md)
 - [A guest in an app's process](a-good-guest.md)
@@ -155,6 +158,7 @@ For a first look, read these in order:
 - [Reading inspection files](reading-inspection-files.md)
 - [Readers that fail closed](readers-fail-closed.md)
 - [Loading a file again](loading-a-file-again.md)
+- [Loading a CSV of 50,000 rows](loading-a-csv.md)
 - [The plant judges what makes up for a struck value](struck-values.md)
 - [Row marks that compress](row-marks.md)
 - [Which texts of a file become fields](fields-from-files.md)

@@ -3,7 +3,6 @@
 Right: no hold at that plant waits for a second. With CONTROL=1 the list has 10,000 parts.
 """
 
-# expect: fail at times
 # run: by hand
 
 import json
