@@ -122,15 +122,22 @@ def deep() -> Orders:
     """One part is held, lifted and released again and again."""
     yield [step("revise", "DEEP", revision="A", characteristics=[])]
     for number in range(7_000):
-        yield from ([it] for it in [hold("DEEP", f"H-{number}"), step("lift", "DEEP", hold=f"H-{number}"), step("release", "DEEP")])
+        yield from (
+            [it]
+            for it in [hold("DEEP", f"H-{number}"), step("lift", "DEEP", hold=f"H-{number}"), step("release", "DEEP")]
+        )
 
 
-SHAPES: dict[str, Callable[[], Orders]] = {it.__name__: it for it in [mixed, holds, steps, plans, assemblies, airframe, deep]}
+SHAPES: dict[str, Callable[[], Orders]] = {
+    it.__name__: it for it in [mixed, holds, steps, plans, assemblies, airframe, deep]
+}
 
 
 def call(data: Path, target: str, body: object) -> None:
     api, token = json.loads((data / "node.json").read_text())["api"], (data / "api-token").read_text().strip()
-    request = urllib.request.Request(f"http://{api}{target}", json.dumps(body).encode(), {"Authorization": f"Bearer {token}"})
+    request = urllib.request.Request(
+        f"http://{api}{target}", json.dumps(body).encode(), {"Authorization": f"Bearer {token}"}
+    )
     urllib.request.urlopen(request).close()
 
 
@@ -152,8 +159,23 @@ def plants(program: str, prepared: Path, folder: Path) -> Iterator[tuple[list[Pa
     try:
         for data, own_cores in zip(folders, [cores[:2], cores[2:], cores[2:]], strict=True):
             shutil.copytree(prepared / data.name, data)
-            serve = [program, "serve", "--data", str(data), "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", "--log", "error"]
-            running.append(subprocess.Popen(["taskset", "-c", ",".join(map(str, own_cores)), *serve, *(peers or ["--start-alone"])]))
+            serve = [
+                program,
+                "serve",
+                "--data",
+                str(data),
+                "--listen",
+                "127.0.0.1:0",
+                "--api",
+                "127.0.0.1:0",
+                "--log",
+                "error",
+            ]
+            running.append(
+                subprocess.Popen(
+                    ["taskset", "-c", ",".join(map(str, own_cores)), *serve, *(peers or ["--start-alone"])]
+                )
+            )
             subprocess.run([program, "status", "--data", data, "--wait", "60"], check=True, capture_output=True)
             if not peers:
                 subprocess.run([program, "found", "--data", data, "--force"], check=True, capture_output=True)
@@ -196,7 +218,9 @@ def main() -> None:
     args = parser.parse_args()
     if not args.folder.exists():
         shape = f"--plants 3 --tablets 0 --parts {PARTS} --order-rate 1 --duration-s 1 --thorough-plants 0"
-        subprocess.run([args.program, "fleet", "--prepared", args.folder, *shape.split()], check=True, capture_output=True)
+        subprocess.run(
+            [args.program, "fleet", "--prepared", args.folder, *shape.split()], check=True, capture_output=True
+        )
     rng.seed(args.seed)
     with tempfile.TemporaryDirectory() as folder, plants(args.program, args.folder, Path(folder)) as (folders, pid):
         for name in args.shapes:

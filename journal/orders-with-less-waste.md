@@ -1,7 +1,7 @@
 # Orders with less waste
 
 This goes on from [cheaper-orders.md](cheaper-orders.md). The aim was that the largest plant takes 0.65 of `cb3e7c20`'s processor time at 2.5 times the reference rates.
-**That was not shown, and these changes alone do not reach it.** Together they take about a tenth off that plant's profile, and some of that had only just been added.
+**That was not shown, and these changes alone do not reach it.** Together they take under a tenth off that plant's profile, and some of that had only just been added.
 
 ## How it was measured
 
@@ -10,10 +10,17 @@ This goes on from [cheaper-orders.md](cheaper-orders.md). The aim was that the l
 The machine had a load average of 60 to 110 from other builds, which took up to half of each core. At 2.5 times the rates every program then refused orders, `cb3e7c20` too.
 So the figures below are shares of profiles, which were far steadier than times. No build had link-time optimisation.
 
-@RIG@
+| at the reference rates, in turn | ms a second in each run |
+| --- | --- |
+| `cb3e7c20`, as the rig's driver | 762, 740, 792 |
+| Before these changes | 868, 620 |
+| After them | 841, 775, 678 |
 
-**Wrong guesses about the rig.** The first runs deferred most of the tape. We blamed the disk, and then the start of the tape. The cause was that the site's hub moved whenever a plant was
-slow for a moment, which left a gap in the tape that no link could fill. The patch now keeps plants from being spared for slowness.
+Those runs refused nothing, and show no difference beyond their noise. They favour the first row by a few percent: an unchanged program has no link to the tape's writer,
+and so goes on watching its ticks as lone ones. The fair test is two plain release builds on a quiet machine, and it has yet to be made.
+
+**Wrong guesses about the rig.** The first runs deferred most of the tape. We blamed the disk. In fact the site's hub moved, at the start and whenever a plant was
+slow for a moment, which left a gap in the tape that no link could fill. Now the tape starts later, and the patch keeps plants from being spared for slowness.
 
 ## What each change gained
 
@@ -35,12 +42,12 @@ Teaching the JSON reader about plans would have put a test on the path of every 
 So each release after a gauge's void folded its lane in full, and listed each voided value for each void. That grows with the square of a busy lane's age. A lane that does have a file and a strike still
 pays that, and its fold now happens before the tick. It was not timed on such lanes.
 
-**The generator** has one task for each plant. With a backlog that task used up tokio's budget, and every waiting request was then polled in vain, again and again. That was a sixth of its time in an overloaded run.
+**The generator** has one task for each plant. With a backlog that task used up tokio's budget, and every waiting request was then polled in vain, again and again. That was over a tenth of its time in an overloaded run.
 
 ## What is left
 
 In the last profile, other plants' ticks took 21%, loading lanes 23%, HTTP 15%, own ticks 11%, the exchange 9% and the queue 4%. No function has over 6%.
-Judging and HTTP are within three times their floors, so 0.65 needs most of the loading or of the imports to go.
+So 0.65 needs most of the loading or of the imports to go.
 
 - **Sharing orders within a site** was not built. An order that cannot release or lift is the cheap half of its pair. Its second half follows on the same part, so this plant would load the lane all the same.
   We infer a gain of about 5% from forwarding only those. The 39% of an early trial came from forwarding all kinds.

@@ -22,7 +22,6 @@ from pathlib import Path
 
 from rig import note_threads, percentiles, plant_pid
 
-
 SITES = [0, 0, 0, 0, 1]
 SMALL_SHARE = 0.8 / 39
 TAPE_START_S = 3
@@ -40,7 +39,9 @@ def start(args: argparse.Namespace, data: Path, tape: str) -> subprocess.Popen[s
     settings = {"LINK": 1, "PINS": f"{largest};{rest}", "LEAD_MS": 1500, "SYNC_US": 700, "WAIT_MS": 26, "LARGE": 0}
     settings |= {"GO": data / "go", "LAYOUT": layout, "NO_CATALOGUE": 1, "TAPE": tape, "TAPE_S": TAPE_S}
     environment = os.environ | {f"TW_{name}": str(it) for name, it in settings.items()} | {"P0_BIN": args.program}
-    shape = f"--plants {len(SITES)} --sites {SITES[-1] + 1} --parts {args.parts} --tablets 0 --order-rate {sum(rates):.0f}"
+    shape = (
+        f"--plants {len(SITES)} --sites {SITES[-1] + 1} --parts {args.parts} --tablets 0 --order-rate {sum(rates):.0f}"
+    )
     shape += f" --duration-s {WARM_S + args.seconds + 1}"
     command = ["taskset", "-c", f"{largest},{rest}", args.driver, "fleet", "--prepared", args.prepared]
     command += ["--data", str(data / "fleet"), *shape.split()]
@@ -68,7 +69,9 @@ def measure(args: argparse.Namespace, data: Path, fleet: int) -> collections.Cou
     """The largest plant's microseconds, by the names of its threads."""
     pid = plant_pid(fleet, "0")
     # A release that has no such command founds its fleet by itself.
-    subprocess.run([args.program, "found", "--force", "--data", data / "fleet/plant-00"], check=False, capture_output=True)
+    subprocess.run(
+        [args.program, "found", "--force", "--data", data / "fleet/plant-00"], check=False, capture_output=True
+    )
     time.sleep(int((data / "go").read_text()) / 1000 + WARM_S - time.time())
     before: dict[str, tuple[str, int]] = {}
     note_threads(pid, before)
@@ -97,7 +100,9 @@ def main() -> None:
     if not Path(tape).exists():
         with tempfile.TemporaryDirectory() as data, start(args, Path(data), "/dev/null") as fleet:
             fleet.send_signal(signal.SIGINT)
-        shape = f"--plants 40 --tablets 0 --parts {args.parts} --order-rate {4000 * args.factor:.0f} --duration-s {TAPE_S}"
+        shape = (
+            f"--plants 40 --tablets 0 --parts {args.parts} --order-rate {4000 * args.factor:.0f} --duration-s {TAPE_S}"
+        )
         settings = {"TW_LINK": "1", "TW_SYNC_US": "0", "TW_MAKE_TAPE": tape}
         command = [args.driver, "fleet", "--prepared", args.prepared, *shape.split()]
         subprocess.run(command, env=os.environ | settings, check=True)
