@@ -98,7 +98,7 @@ impl Eras {
         Table { blocks: &self.blocks, root, used: Use::Other }
     }
 
-    fn name_set<'a>(&'a self, span: &'a Span) -> Table<'a> {
+    pub(crate) fn name_set<'a>(&'a self, span: &'a Span) -> Table<'a> {
         Table { blocks: &self.blocks, root: &span.names, used: Use::Names }
     }
 
@@ -236,8 +236,9 @@ impl Eras {
     /// [Lists](crate::listing) the blocks that say where lanes are, the newest first, as far as they fit in `room_bytes`. With those
     /// at hand, a lane takes one round trip.
     pub fn list_lane_rows(&self, mut room_bytes: u64) -> Result<()> {
-        let tables = self.spans().iter().rev().flat_map(|span| [topic::LANE].map(|topic| (&span.directory, topic)));
-        gather(tables.map(|(root, topic)| self.table(root).list(&[topic], &mut room_bytes))).map(drop)
+        let prefixes = [crate::strikes::prefix(), vec![topic::LANE]];
+        let tables = self.spans().iter().rev().flat_map(|span| prefixes.iter().map(|prefix| (&span.directory, prefix)));
+        gather(tables.map(|(root, prefix)| self.table(root).list(prefix, &mut room_bytes))).map(drop)
     }
 
     /// False if no era up to this one has a run of the part. It reads only the name sets.

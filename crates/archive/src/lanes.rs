@@ -97,6 +97,11 @@ impl Lanes {
         self.entries.push(Entry { lane, at, first_height: run.first_height(), last: run.last(), parents, plans, home });
     }
 
+    /// Gives a term to the lane of the last run.
+    pub fn add_term(&mut self, term: Term) {
+        self.terms.extend(self.entries.last().map(|entry| (term, entry.lane)));
+    }
+
     fn add_terms(&mut self, lane: u32, entries: &[u8], indexing: Indexing<'_>) {
         let mut names = HashSet::default();
         note_terms(entries, indexing, &mut names);

@@ -37,6 +37,7 @@ mod rows;
 mod scrub;
 mod shift;
 mod strays;
+mod strikes;
 mod table;
 mod terms;
 mod uploads;
@@ -64,5 +65,6 @@ pub use place::{Fault, Folder, LABEL, MemoryPlace, OBJECT_BYTES_MAX, Place, Read
 pub use record::{Record, Search};
 pub use rows::{Heads, ItemAt, PackAt};
 pub use strays::StraySearch;
+pub use strikes::may_strike;
 pub use terms::{ANY_PART, Indexing, LineFields, Term, TermKind, field_terms, gauge_terms, note_terms};
 pub use write::EraWriter;

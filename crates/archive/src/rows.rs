@@ -15,6 +15,7 @@ pub(crate) mod topic {
     pub const PHOTO: u8 = b'f';
     pub const ORDER: u8 = b'k';
     pub const LANE: u8 = b'l';
+    pub const LAST_OLD_ERA: u8 = b'n';
     pub const OLD_DIRECTORIES: u8 = b'o';
     pub const PLAN: u8 = b'p';
     pub const SEAL: u8 = b's';

@@ -45,6 +45,8 @@ pub enum TermKind {
     AnyField,
     /// The plain form of a gauge's name. See [`gauge_terms`].
     PlainGauge,
+    /// It has no name, and only format 3 has it. A run of the lane [may strike](crate::may_strike).
+    Strike,
 }
 
 /// Gives the fields of a plan's lines, or none if that plan is not at hand.

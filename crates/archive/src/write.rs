@@ -8,8 +8,9 @@ use crate::original::{Original, Pattern};
 use crate::plans::PlansFields;
 use crate::rows::{self, EraRow, ORDER_KEY_BYTES, key, topic};
 use crate::shift::Pieces;
+use crate::strikes::may_strike;
 use crate::table::{self, RowList, TableWriter};
-use crate::terms::Indexing;
+use crate::terms::{Indexing, TermKind};
 use crate::volume::Packs;
 use crate::{Archive, Blocks, BookRun, Eras, Error, Format, ItemAt, Manifest, PackAt, Result, Shape, Standing, names};
 use foldhash::HashMap;
@@ -181,6 +182,9 @@ impl<'a> EraWriter<'a> {
                 };
                 let is_exact = matches!(self.plan_terms, PlanTerms::Exact);
                 self.lanes.add(at, run, home, if is_exact { Indexing::Exact } else { Indexing::Plain(&|_| None) });
+                if self.format >= Format::Third && may_strike(run.entry_bytes()) {
+                    self.lanes.add_term(TermKind::Strike.term(""));
+                }
             }
             visit(index, item);
             Ok(())
@@ -299,6 +303,9 @@ impl<'a> EraWriter<'a> {
         let side_table = self.table(root)?.write(side_rows.sorted())?;
         let (previous, number) = (self.previous.map(Manifest::id), era.to_be_bytes());
         rows.push(&[&key(topic::ERA, &[&number])], &EraRow { side_table, packs, previous }.to_cbor());
+        if self.format >= Format::Third && self.previous.is_some_and(|it| it.format() < Format::Third) {
+            rows.push(&[&[topic::LAST_OLD_ERA]], &(era - 1).to_cbor());
+        }
         for ((writer, branch), last) in &self.last_seals {
             rows.push(&[&[topic::SEAL], &writer.0, &branch.to_be_bytes(), &last.to_be_bytes(), &number], &[]);
         }

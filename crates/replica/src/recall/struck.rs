@@ -51,7 +51,7 @@ pub(super) fn is_watched(state: &State, status: Status) -> bool {
 impl Moment<'_> {
     /// What a marked part is owed when nobody asks for its release.
     pub fn owed_for_struck_values(&self, part: &str) -> Result<Vec<Void>> {
-        if !self.has_changed_since_the_upgrade(part, true)? {
+        if !self.has_changed_since_the_upgrade(part, true)? || self.is_old_with_no_strike(part)? {
             return Ok(Vec::new());
         }
         let look = |state: &State| is_watched(state, state.status()).then(|| state.clone());
@@ -76,6 +76,16 @@ impl Moment<'_> {
             return Ok(since < self.snapshot.floor_position());
         }
         Ok(is_marked || self.is_catalogued_since(part, since)?)
+    }
+
+    /// The catalogue marks each lane that was cold, and this spares fetching nearly all of those.
+    fn is_old_with_no_strike(&self, part: &str) -> Result<bool> {
+        let held = &self.snapshot;
+        if !held.may_be_old(part)? || held.may_have_old_strikes(&[part.to_owned()])?[0] {
+            return Ok(false);
+        }
+        let logged = held.load(part, &held.lane(part, held.floor_position())?)?;
+        Ok(!logged.iter().any(|run| twinlaw_archive::may_strike(run.entry_bytes())))
     }
 
     fn is_catalogued_since(&self, part: &str, since: LogPosition) -> Result<bool> {

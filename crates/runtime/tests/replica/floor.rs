@@ -150,6 +150,10 @@ fn archiving(site: &Site, archive: &Archive) -> Node {
 
 /// Makes the plant's log the era after its floor's.
 fn next_era(plant: &Replica, archive: &Archive) -> Manifest {
+    next_era_in(plant, archive, twinlaw_archive::Format::Third)
+}
+
+fn next_era_in(plant: &Replica, archive: &Archive, format: twinlaw_archive::Format) -> Manifest {
     let (held, options, scratch) =
         (plant.store().snapshot(), plant.store().options().clone(), Arc::new(MemoryDisk::new(1)));
     let previous = held.floor().map(|(_, era)| era);
@@ -157,7 +161,7 @@ fn next_era(plant: &Replica, archive: &Archive) -> Manifest {
         archive,
         previous,
         shape: Shape::default(),
-        format: twinlaw_archive::Format::Third,
+        format,
         source: Source::Own,
         held: None,
         scratch,
@@ -543,5 +547,22 @@ fn a_reload_ends_no_escape_of_a_part_that_is_archived_before_or_after_it() {
         while sweep_once(&plant, &archive, &mut sweep) {}
         let reading = warm(&plant, &archive, || plant.reading("P", &At::Latest));
         assert_eq!(serde_json::from_slice::<serde_json::Value>(&reading).unwrap()["status"], "escape");
+    }
+}
+
+#[test]
+fn only_a_lane_with_a_strike_or_with_runs_in_an_earlier_format_may_have_had_one() {
+    use twinlaw_archive::Format;
+    for first_format in [Format::Second, Format::Third] {
+        let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+        let plant = archiving(&site, &archive);
+        let void = |part| json!({"kind": "void", "part": part, "gauge": "G1", "text": "bad setup"});
+        site.accept(&plant, &[revise("early"), void("early"), revise("old")]);
+        assert!(drop_all(&plant, &archive, &next_era_in(&plant, &archive, first_format)));
+        site.accept(&plant, &[revise("late"), revise("later"), void("later")]);
+        archive_and_drop(&plant, &archive);
+        let parts = ["early", "old", "late", "later", "new"].map(str::to_owned);
+        let found = warm(&plant, &archive, || Ok(plant.store().snapshot().may_have_old_strikes(&parts)?));
+        assert_eq!(found, [true, first_format == Format::Second, false, true, false]);
     }
 }

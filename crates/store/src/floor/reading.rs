@@ -239,6 +239,11 @@ impl Snapshot {
         self.below().map_or(Ok(false), |floor| Ok(floor.eras.may_have(part)?))
     }
 
+    /// As [`Eras::may_have_strikes`](twinlaw_archive::Eras::may_have_strikes).
+    pub fn may_have_old_strikes(&self, parts: &[String]) -> Result<Vec<bool>> {
+        self.below().map_or(Ok(vec![false; parts.len()]), |floor| Ok(floor.eras.may_have_strikes(parts)?))
+    }
+
     /// The pages that a read of this lane needs, each with the plans that it cites there.
     pub fn old_pages(&self, part: &str) -> Result<Vec<(ColdBlock, Vec<PlanId>)>> {
         self.below().map_or(Ok(Vec::new()), |floor| Ok(floor.eras.pages(part)?))

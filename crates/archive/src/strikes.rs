@@ -1,0 +1,67 @@
+//! The few lanes in which plants may come to owe a step unasked, for struck values or missing stamps.
+//!
+//! Only a fold shows whether a lane is owed such a step. A term of format 3 shows with no page read that most lanes cannot be.
+
+use crate::names::Name;
+use crate::rows::topic;
+use crate::terms::{self, TermKind};
+use crate::{Eras, Format, Result, gather};
+use twinlaw_history::cbor::{Codec, Reader};
+use twinlaw_history::entry::{Action, Body, Entry, Sketch};
+
+/// The references of the holds that plants write unasked begin with this.
+const PLANTS_HOLD_PREFIX: &str = "twinlaw/";
+
+/// Whether a run's checked entries have a correction, a void, a revision that needs stamps, or one of the plants' own holds.
+pub fn may_strike(entries: &[u8]) -> bool {
+    let is_striking = |action: &Action| match action {
+        Action::Void { .. } | Action::Revise { needs: Some(_), .. } => true,
+        Action::Hold { reference, .. } => reference.starts_with(PLANTS_HOLD_PREFIX),
+        _ => false,
+    };
+    let mut r = Reader::new(entries);
+    while !r.is_done() {
+        if Sketch::take(&mut r).is_some() {
+            continue;
+        }
+        match Entry::decode(&mut r).expect("history holds checked entries") {
+            Entry::Patch(patch) if matches!(patch.body, Body::Correct(_)) => return true,
+            Entry::Submission(order) => return order.steps.iter().any(|step| is_striking(&step.action)),
+            _ => {}
+        }
+    }
+    false
+}
+
+pub(crate) fn prefix() -> Vec<u8> {
+    terms::prefix(TermKind::Strike.term(""))
+}
+
+impl Eras {
+    /// The last era before format 3, or 0.
+    fn last_era_with_no_strikes_listed(&self) -> Result<u32> {
+        if self.manifest().format() < Format::Third {
+            return Ok(self.manifest().era());
+        }
+        let read = |_: &[u8], era: &[u8]| Ok(u32::from_cbor(era)?);
+        let rows = self.spans().iter().map(|it| self.table(&it.directory).first((&[topic::LAST_OLD_ERA], &[]), read));
+        Ok(gather(rows)?.into_iter().flatten().next().unwrap_or(0))
+    }
+
+    /// For each part, false if none of its archived runs [may strike](may_strike). It reads no lane's rows or pages.
+    pub fn may_have_strikes(&self, parts: &[String]) -> Result<Vec<bool>> {
+        let (last_unlisted, prefix) = (self.last_era_with_no_strikes_listed()?, prefix());
+        gather(parts.iter().map(|part| {
+            if !self.may_have(part)? {
+                return Ok(false);
+            }
+            let (name, key) = (Name::of(part), [&prefix[..], part.as_bytes()].concat());
+            let in_spans = gather(self.spans().iter().map(|span| -> Result<bool> {
+                let is_listed = || self.table(&span.directory).first((&key, &[]), |rest, _| Ok(rest.is_empty()));
+                Ok(self.name_set(span).first((&name.key, &[]), |_, row| name.is_in(row))? == Some(true)
+                    && (span.first_era <= last_unlisted || is_listed()? == Some(true)))
+            }))?;
+            Ok(in_spans.contains(&true))
+        }))
+    }
+}
