@@ -17,7 +17,7 @@ const BATCHES_AHEAD_MAX: usize = 4;
 pub struct CachedLane {
     /// It has all of the lane's runs that are before this position.
     through: LogPosition,
-    /// Its places hold only under this floor.
+    /// The floor under which its places hold.
     floor: LogPosition,
     /// All that the store has of the lane.
     pub all: View,
@@ -38,9 +38,13 @@ impl CachedLane {
 
     /// Brings the lane up to what is durable of `snapshot`, unless it is already further, and returns the places of the rest.
     fn refresh(&mut self, part: &str, snapshot: &Snapshot) -> Result<Vec<RunPlace>> {
-        if self.floor != snapshot.floor_position() {
-            *self = CachedLane { floor: snapshot.floor_position(), ..CachedLane::default() };
+        let floor = snapshot.floor_position();
+        // It outlasts a rise, unless some of its runs have other places now.
+        let has_moved = || self.through < floor || self.places.iter().any(|it| snapshot.has_dropped(it.position));
+        if floor < self.floor || (floor > self.floor && has_moved()) {
+            *self = CachedLane::default();
         }
+        self.floor = floor;
         if self.through >= snapshot.position() {
             return Ok(Vec::new());
         }

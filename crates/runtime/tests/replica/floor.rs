@@ -559,6 +559,9 @@ fn only_a_lane_with_a_strike_or_with_runs_in_an_earlier_format_may_have_had_one(
         let void = |part| json!({"kind": "void", "part": part, "gauge": "G1", "text": "bad setup"});
         site.accept(&plant, &[revise("early"), void("early"), revise("old")]);
         assert!(drop_all(&plant, &archive, &next_era_in(&plant, &archive, first_format)));
+        warm(&plant, &archive, || {
+            Ok(plant.store().snapshot().touch_for_ticks().and(plant.store().snapshot().touch_plans())?)
+        });
         site.accept(&plant, &[revise("late"), revise("later"), void("later")]);
         archive_and_drop(&plant, &archive);
         let parts = ["early", "old", "late", "later", "new"].map(str::to_owned);
