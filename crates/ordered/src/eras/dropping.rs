@@ -118,7 +118,7 @@ impl Plant {
     }
 
     /// Puts at hand what work under the new floor needs. None if a place has changed since the round.
-    pub(crate) fn prepare_rise(&self, planned: PlannedDrop) -> Result<Option<Rise>> {
+    pub(crate) fn prepare_rise(&self, planned: PlannedDrop, now_ms: u64) -> Result<Option<Rise>> {
         let PlannedDrop { rise, era, unsecured, grounds } = planned;
         assert!(unsecured.is_empty(), "each era is in enough places before its history is dropped");
         let (archive, risen) = (&grounds.copies()?, rise.applied_to(self.store().snapshot()));
@@ -126,7 +126,7 @@ impl Plant {
             tracing::warn!(%error, "cannot look for struck values in the history that is to be dropped");
         }
         self.store().save_ends(&rise);
-        self.keep_recent(archive, &rise.applied_to(self.store().snapshot()))?;
+        self.keep_recent(archive, &rise.applied_to(self.store().snapshot()), now_ms)?;
         // No key may pass for new in the moment after its order is dropped.
         let read = || risen.blocks().order_keys.read(archive, &era, grounds.config.key_reach());
         while twinlaw_archive::Error::unless_lost(read())? == Some(false) {}

@@ -4,7 +4,7 @@
 //! anew which blocks those parts need. In between, it adds the parts that come back.
 //!
 //! A busy fleet has far more such parts than a cache can hold, and most are never read at this plant. The cache is then *crowded*.
-//! It keeps no part's pages until the log has turned over, and so has room for what this plant does read.
+//! It keeps no part's pages for a while, and so has room for what this plant does read. Drops that come too fast for the work do the same.
 //! Either way, the rest of the room is for the rows that say where each lane is.
 
 use crate::Plant;
@@ -22,6 +22,8 @@ const SKIMMED_BYTES_MAX: u64 = 256 << 20;
 /// A cache is crowded by more recent parts than one for each so many of its bytes. That bounds the work and the memory of one rise.
 const CACHE_BYTES_PER_PART: u64 = 8 << 10;
 const PARTS_MAX: RangeInclusive<u64> = 32_768..=200_000;
+/// Over time a plant looks up no more parts than one in this long, which takes about a twentieth of a core.
+const MS_PER_PART: u64 = 1;
 /// It is crowded too if fewer than one in so many fit.
 const FITTING_ONE_IN: usize = 8;
 const PLANS_MAX: usize = 4_096;
@@ -37,20 +39,44 @@ pub(crate) struct Recent {
     /// A part joins when an era takes its first run, or when it comes back. The log has been searched this far for each.
     archived_through: LogPosition,
     logged_through: LogPosition,
-    /// The cache counts as crowded while the floor is below this.
-    crowded_until: LogPosition,
+    /// The cache counts as crowded until then.
+    crowded_until_ms: Option<u64>,
+    /// When the parts that have been looked up are paid for, at [`MS_PER_PART`].
+    paid_ms: u64,
+    /// The time of the present call, and the most parts that it may find recent.
+    now_ms: u64,
+    parts_max: usize,
     /// None if it must be worked out anew.
     kept: Option<Kept>,
 }
 
 impl Recent {
-    fn give_up(&mut self, next: &Snapshot) {
-        tracing::debug!("the cache is crowded, and keeps no recent parts for a while");
-        *self = Recent { crowded_until: next.position(), ..Recent::default() };
+    /// Begins a call. Work may run ahead of its pay by twice the most that one call may do.
+    fn begin(&mut self, now_ms: u64, cache_bytes: u64) {
+        let parts_max = (cache_bytes / CACHE_BYTES_PER_PART).clamp(*PARTS_MAX.start(), *PARTS_MAX.end());
+        (self.now_ms, self.paid_ms, self.parts_max) = (now_ms, self.paid_ms.max(now_ms), parts_max as usize);
+        if self.crowded_until_ms.take_if(|until_ms| now_ms >= *until_ms).is_some() {
+            self.kept = None;
+        }
     }
 
-    fn is_crowded(&self, next: &Snapshot) -> bool {
-        next.floor_position() < self.crowded_until
+    /// Counts the work of looking up all its parts, and gives up if that cannot be paid for.
+    fn pay(&mut self) {
+        let paid_ms = self.paid_ms + self.parts.len() as u64 * MS_PER_PART;
+        match paid_ms > self.now_ms + 2 * self.parts_max as u64 * MS_PER_PART {
+            true => self.give_up(),
+            false => self.paid_ms = paid_ms,
+        }
+    }
+
+    fn give_up(&mut self) {
+        tracing::debug!("the cache is crowded, and keeps no recent parts for a while");
+        self.crowded_until_ms = Some(self.paid_ms + self.parts_max as u64 * MS_PER_PART);
+        (self.parts, self.archived_through, self.logged_through) = Default::default();
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.crowded_until_ms.is_some()
     }
 }
 
@@ -81,17 +107,18 @@ impl Kept {
 
 impl Plant {
     /// `next` is the store as it is, or as it will be after a rise. It waits for the archive.
-    pub(crate) fn keep_recent(&self, archive: &Archive, next: &Snapshot) -> Result<()> {
+    pub(crate) fn keep_recent(&self, archive: &Archive, next: &Snapshot, now_ms: u64) -> Result<()> {
         let (recent, floor) = (&mut *self.state().recent.lock(), next.floor_position());
         let eighth_bytes = self.options.store.archive_disk_bytes / 8;
         if eighth_bytes == 0 || next.floor().is_none() {
             return Ok(());
         }
+        recent.begin(now_ms, self.options.store.archive_disk_bytes);
         let mut kept =
             match recent.kept.take().filter(|kept| kept.floor == floor && kept.room_bytes >= eighth_bytes / 2) {
                 Some(mut kept) => {
                     let returned = self.note_old_parts(recent, next, recent.logged_through..next.position())?;
-                    recent.logged_through = if recent.is_crowded(next) { LogPosition(0) } else { next.position() };
+                    recent.logged_through = if recent.is_crowded() { LogPosition(0) } else { next.position() };
                     self.take_parts(next, &mut kept, &returned)?;
                     kept
                 }
@@ -122,14 +149,9 @@ impl Plant {
         // They are forgotten until their next run.
         left_out.iter().for_each(|part| _ = recent.parts.remove(part));
         if left_out.len() > BATCH_PARTS && recent.parts.len() * FITTING_ONE_IN < parts.len() {
-            recent.give_up(next);
+            recent.give_up();
         }
         Ok(kept)
-    }
-
-    fn parts_max(&self) -> usize {
-        let parts = self.options.store.archive_disk_bytes / CACHE_BYTES_PER_PART;
-        parts.clamp(*PARTS_MAX.start(), *PARTS_MAX.end()) as usize
     }
 
     /// For each of some things, what `read` gives and the blocks that it uses.
@@ -214,9 +236,9 @@ impl Plant {
         // It still has what is about to be dropped.
         let (log, mut noted) = (self.store.snapshot(), Vec::new());
         let mut packs = log.packs_between(range.start.max(log.floor_position())..range.end).peekable();
-        while !recent.is_crowded(next) && packs.peek().is_some() {
+        while !recent.is_crowded() && packs.peek().is_some() {
             let mut found = HashSet::<String>::default();
-            while let Some((_, bytes)) = packs.next_if(|_| found.len() < self.parts_max() / 4).transpose()? {
+            while let Some((_, bytes)) = packs.next_if(|_| found.len() < recent.parts_max / 4).transpose()? {
                 Pack::parse(bytes, log.fleet())?
                     .skim(|_, part, _| found.extend((!found.contains(part)).then(|| part.to_owned())))?;
             }
@@ -226,8 +248,8 @@ impl Plant {
                 let is_new = recent.parts.insert(part.clone(), last.position).is_none();
                 noted.extend(is_new.then(|| (Reverse(last.position), part.clone())));
             }
-            if recent.parts.len() > self.parts_max() {
-                recent.give_up(next);
+            if recent.parts.len() > recent.parts_max {
+                recent.give_up();
                 noted.clear();
             }
         }
@@ -244,7 +266,8 @@ impl Plant {
         recent.parts.retain(|_, last| *last >= floor);
         self.note_old_parts(recent, next, recent.archived_through..archived_end)?;
         self.note_old_parts(recent, next, from.max(archived_end)..next.position())?;
-        if recent.is_crowded(next) {
+        recent.pay();
+        if recent.is_crowded() {
             return Ok(Vec::new());
         }
         let mut parts = Vec::from_iter(recent.parts.iter().map(|(part, last)| (Reverse(*last), part.clone())));
@@ -252,5 +275,30 @@ impl Plant {
         // The era need not have every pack between the floor and its own end, so the next rise searches those again.
         (recent.archived_through, recent.logged_through) = (floor, next.position());
         Ok(parts.into_iter().map(|(_, part)| part).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many parts are looked up in ten minutes, if there are so many at each drop.
+    fn looked_up(parts: usize, drops_apart_ms: usize) -> usize {
+        let mut recent = Recent::default();
+        let at_each_drop = (0..600_000).step_by(drops_apart_ms).map(|now_ms| {
+            recent.begin(now_ms, 0);
+            if !recent.is_crowded() {
+                recent.parts = (0..parts).map(|part| (part.to_string(), LogPosition(0))).collect();
+                recent.pay();
+            }
+            recent.parts.len()
+        });
+        at_each_drop.sum()
+    }
+
+    #[test]
+    fn recent_parts_are_looked_up_at_every_drop_only_while_that_takes_little_time() {
+        assert_eq!(looked_up(20_000, 30_000), 20 * 20_000);
+        assert!((300_000..700_000).contains(&looked_up(20_000, 1_000)));
     }
 }

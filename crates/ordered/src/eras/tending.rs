@@ -49,6 +49,7 @@ pub(crate) struct Errand {
 
 /// How drops stand as a round begins.
 pub(crate) struct Dropping {
+    pub now_ms: u64,
     /// Nothing from here on is dropped.
     pub unsettled: LogPosition,
     /// A drop has made the keys and the cache ready for its floor, or is about to. The round leaves those alone, and does not leap.
@@ -189,7 +190,7 @@ impl Tender {
         let is_free = replica.is_ready() && !dropping.is_under_way;
         if let (Ok(None), Ok(archive), true) = (&outcome, self.report.places.usable(archive), is_free) {
             // The next round tries again, and a rise fails for the same reason.
-            let _ = replica.keep_recent(&archive, &replica.store().snapshot());
+            let _ = replica.keep_recent(&archive, &replica.store().snapshot(), dropping.now_ms);
             replica.scrub(&archive, &mut self.scrubbed, self.seed);
         }
         outcome.ok()?

@@ -101,7 +101,7 @@ impl PlantCore {
                 let then = |core: &mut PlantCore, rise: Result<Option<Rise>>| {
                     core.on_drop_step(rise.map(|rise| rise.map(Box::new).map(Step::Ready)));
                 };
-                self.job(class, |replica| replica.prepare_rise(*planned), then);
+                self.job(class, move |replica| replica.prepare_rise(*planned, now_ms), then);
                 Step::Working
             }
             Some(Step::Waiting(planned)) => {

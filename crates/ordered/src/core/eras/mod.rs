@@ -426,8 +426,12 @@ impl PlantCore {
         eras.round = Some((errand.clone(), end.0, now_ms));
         let unsettled = self.exchange.unsettled().iter().map(|range| range.start).fold(end, Ord::min);
         let archive = eras.archive.until(eras.leash.0.clone());
-        let dropping =
-            Dropping { unsettled, is_under_way: eras.drops.is_under_way(), problem: eras.drops.problem.clone() };
+        let dropping = Dropping {
+            now_ms,
+            unsettled,
+            is_under_way: eras.drops.is_under_way(),
+            problem: eras.drops.problem.clone(),
+        };
         let tend = move |replica: &Plant| (tender.tend(replica, &archive, &errand, dropping), tender);
         self.job(self.class_for(eras), tend, |core, (planned, tender)| core.on_tended(tender, planned));
     }
