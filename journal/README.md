@@ -52,6 +52,7 @@ For a first look, read these in order:
 - [Syncing off the commit lock](syncing-off-the-lock.md)
 - [Eras: an archive, and a floor under the store](eras.md)
 - [Working above a floor](cold-reads.md)
+- [Cheap drops, and quick dropped parts](cheap-drops.md)
 - [Buckets, and places that hang](buckets.md)
 - [Real plants on an archive of 10,000 eras](old-archives.md)
 - [Eras that another build wrote](eras-across-builds.md)

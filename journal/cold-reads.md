@@ -94,4 +94,4 @@ Half a second of that sync is the wait in which the plant learns that its archiv
 - A part that never retires gains a page with each era, and a read or an order decodes them all. [old-archives.md](old-archives.md) has the figures.
 - A listing by `in-work`, `nonconforming` or `contested` alone folds every archived part.
 - To find a dropped seal by its id alone walks its writer's archived chain.
-- Lanes that are cached for reading, unlike folded ones, are loaded again after each rise.
+- [cheap-drops.md](cheap-drops.md) says what changed once old parts were the normal case.
