@@ -132,6 +132,7 @@ For a first look, read these in order:
 - [Why ticks were late in a storm, though shifts were in the idle class](one-core-for-ticks.md)
 - [A hub on a slow line](slow-hub.md)
 - [A busy site keeps a beat](beats.md)
+- [What every plant pays: ticks, probes, shelves and backlogs](what-every-plant-pays.md)
 
 ## Tablets and work lists
 
@@ -141,6 +142,7 @@ For a first look, read these in order:
 - [The allocator: an idle tablet under 15 MiB](allocator.md)
 - [A tablet delivers what it acknowledged, and says truly how far it has got](delivering.md)
 - [Connected tablets share commits](connected-tablets.md)
+- [Passing values ride along](values-ride-along.md)
 - [Work lists: a token and marks, not a second trie](work-list-tokens.md)
 - [Serving and fetching lanes](serving-lanes.md)
 - [Compact answers to work lists](compact-answers.md)

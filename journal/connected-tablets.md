@@ -29,6 +29,6 @@ fsyncs. Letting a tablet push a small pack unasked would save a round trip, and 
 A value that was sealed by itself cost every plant over 500 bytes. Values that are known to pass now wait until 1.9 s after the last seal. At four values a second, each then takes 92 bytes of a plant's log.
 
 The wait counts from the last seal, and not from the first value. So a value that comes after a pause goes at once, where waiting would only have delayed it. A tablet that records every five seconds gains nothing, and loses nothing.
-Part of what is left is the plant's own tick with the witness for each seal. Letting witnesses wait for a tick that is due anyway was not tried.
+Part of what is left is the plant's own tick with the witness for each seal. Witnesses now [wait for a tick that is due anyway](values-ride-along.md), and the tablet's wait is 1.78 s.
 
 A tablet now also [sends a small pack unasked](bytes-in-flight.md).
