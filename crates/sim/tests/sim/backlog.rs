@@ -44,6 +44,30 @@ fn after_a_long_split_each_missing_tick_is_sent_about_once() {
 }
 
 #[test]
+fn a_backlog_of_ticks_is_compressed_only_for_a_long_link() {
+    let [near_bytes, far_bytes] = [5, 100].map(|one_way_ms| {
+        let (mut world, plants) = fleet::<4>();
+        plants[..3].iter().for_each(|plant| world.set_distance(*plant, plants[3], one_way_ms));
+        world.isolate(&plants[3..]);
+        world.run_for(20_000);
+        for key in 0..1_500 {
+            world.begin_order(plants[key % 3], &hold(&format!("P{}", key % 100), key));
+            world.run_for(5);
+        }
+        world.run_for(2_000);
+        world.take_traffic();
+        world.heal();
+        let hash = |world: &World, plant| world.replica(plant).history_hash();
+        assert!(world.run_until(30_000, |world| hash(world, plants[3]) == hash(world, plants[0])));
+        let traffic = &world.take_traffic()[&plants[3]];
+        assert_eq!(traffic.contains_key("SqueezedData"), one_way_ms > 25, "{traffic:?}");
+        ["bytes of Data", "bytes of SqueezedData"].iter().filter_map(|kind| traffic.get(*kind)).sum::<u64>()
+    });
+    println!("{far_bytes} bytes in place of {near_bytes}");
+    assert!(far_bytes < near_bytes * 4 / 5);
+}
+
+#[test]
 fn a_plant_that_stalls_in_a_flood_of_shifts_gets_holds_before_the_shifts() {
     const SHIFTS: usize = 600;
     let ((mut world, plants), mut rng) = (fleet::<3>(), fastrand::Rng::with_seed(1));
