@@ -51,4 +51,5 @@ So a stream is compressed where the round trip is 50 ms or more, and the peer ca
 In the simulator's test, 1,500 ticks of one order each take 213 kB in place of 376. A spike took 93 MB to 64, and 9.8 s to 8.1, in one pair at 110 Mbit/s.
 
 Several sockets or several peers for one backlog were not built. At full size, checking and committing the backlog takes longer than sending it.
-Neither a split nor a storm has been timed at full size with these changes.
+`twinlaw fleet --plants 7 --sites 7 --split-sites 1 --plant-cores 2 --tablets 7 --order-rate 3000 --duration-s 24 --split-s 2 22 --parts 5000 --thorough-plants 0` converged in 2.9 s after the split, and in 3.5 s before.
+That is one pair, and the builds differ in other ways too. No split has been timed at full size with these changes, and no storm at any size.
