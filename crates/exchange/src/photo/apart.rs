@@ -94,7 +94,7 @@ impl Photos {
 
     /// Another plant wants a second copy of these photos here.
     pub fn on_keep(&mut self, node: &mut Node, link: LinkId, photos: Vec<PhotoId>, rests: &Rests) -> Option<Fetch> {
-        let is_stored = |id: &PhotoId| node.view().stores_photo(*id).unwrap_or(false);
+        let is_stored = |id: &PhotoId| node.view().stores_photo(*id).is_yes();
         let (stored, mut new): (Vec<_>, Vec<_>) = photos.into_iter().partition(is_stored);
         holders::tell(node, link, &stored, false);
         let is_coming = |id| self.fetches.values().any(|it| it.link == link && it.ids.binary_search(&id).is_ok());
@@ -115,7 +115,7 @@ impl Photos {
     /// Returns the fetch that is to follow.
     pub(super) fn on_copies_fetched(&mut self, node: &mut Node, link: LinkId, mut ids: Vec<PhotoId>) -> Option<Fetch> {
         if !keeps_apart(node) {
-            ids.retain(|id| node.view().stores_photo(*id).unwrap_or(false));
+            ids.retain(|id| node.view().stores_photo(*id).is_yes());
             holders::tell(node, link, &ids, false);
         }
         self.next_copies(node, link)

@@ -22,7 +22,7 @@ impl Exchange {
             return Ok(());
         }
         // A tablet asks a plant for a photo only to show it, and for one at a time.
-        let is_shown_from_elsewhere = |photos: &[_]| matches!(photos, [photo] if self.node.tablet_at(id).is_some() && !self.node.view.stores_photo(*photo).unwrap_or(true));
+        let is_shown_from_elsewhere = |photos: &[_]| matches!(photos, [photo] if self.node.tablet_at(id).is_some() && self.node.view.stores_photo(*photo).is_no());
         match &want {
             Want::AnyPhoto(photo) => self.serve_any_photo((id, transfer, staged), *photo),
             Want::Photos(photos) if is_shown_from_elsewhere(photos) => {

@@ -82,7 +82,9 @@ impl Replica {
     pub fn held_photos(&self, ids: Vec<PhotoId>) -> Result<HeldPhotos> {
         let (reader, mut found) = (self.reader(), HeldPhotos::default());
         for id in ids {
-            found.held.extend((reader.unsealed_photo(id).is_some() || reader.snapshot.stores_photo(id)?).then_some(id));
+            found.held.extend(
+                (reader.unsealed_photo(id).is_some() || reader.snapshot.stores_photo(id).known()?).then_some(id),
+            );
             found.archived.extend(reader.snapshot.is_photo_archived(id).then_some(id));
         }
         Ok(found)

@@ -54,8 +54,9 @@ impl Snapshot {
     }
 
     /// Whether the photo's bytes are on this node's own disk.
-    pub fn stores_photo(&self, id: PhotoId) -> Result<bool> {
-        Ok(self.photo_files().has(id) || self.photo_rows(id)?.iter().any(has_bytes))
+    pub fn stores_photo(&self, id: PhotoId) -> Lookup {
+        let is_stored = || Ok(self.photo_files().has(id) || self.photo_rows(id)?.iter().any(has_bytes));
+        Lookup::of(is_stored(), |is_stored| is_stored)
     }
 
     /// Whether the log is known to say that the photo is archived.
