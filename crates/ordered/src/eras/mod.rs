@@ -5,6 +5,7 @@
 mod dropping;
 mod keys;
 mod leaping;
+mod logged_photos;
 mod making;
 mod merging;
 mod places;

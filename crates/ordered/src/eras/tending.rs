@@ -390,7 +390,12 @@ impl Tender {
         if !rule.is_newcomer {
             self.publish(all, certificate, era)?;
             let depth = if was_to_leap && !rule.has_turn { Depth::Size } else { Depth::Bytes };
-            replica.secure_for_leap(&self.report.places.copies(all, self.config.copies_min)?, era, depth)?;
+            let copies = &self.report.places.copies(all, self.config.copies_min)?;
+            replica.secure_for_leap(copies, era, depth)?;
+            if depth == Depth::Bytes {
+                let end = replica.store().snapshot().position();
+                replica.secure_logged_photos((copies, self.config.copies_min), era, end)?;
+            }
             if !self.report.places.still_keep(all, era)? {
                 return Ok(false);
             }

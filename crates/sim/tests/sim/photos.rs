@@ -302,6 +302,32 @@ fn with_archives_at_only_one_site_every_plant_gives_every_photo() {
 }
 
 #[test]
+fn a_plant_reads_a_logged_photo_back_before_it_drops_or_leaps_if_its_eras_only_call_that_archived() {
+    for is_away in [false, true] {
+        let archiving = Archiving { budget_bytes: 64 << 10, ..ARCHIVING };
+        let (mut world, plants, tablet) = unfinalised(|index| index < 5, archiving);
+        finalise(&mut world, plants[0]);
+        let photo = deliver(&mut world, tablet, plants[5], 1);
+        world.run_for(15_000);
+        assert_eq!((holders(&world, &plants, photo), archives_with(&world, photo)), (vec![plants[5]], 2));
+        if is_away {
+            world.kill(plants[5]);
+        }
+        work(&mut world, plants[0], "B", 100);
+        world.places().iter().for_each(|place| _ = place.edit(|all| all.insert(name_of(photo), "rot".into())));
+        if !is_away {
+            world.kill(plants[5]);
+        }
+        world.give_archive(plants[5], &[0, 1], archiving);
+        world.start(plants[5]).unwrap();
+        assert_eq!(run_for(&mut world, 15_000), usize::from(is_away));
+        work(&mut world, plants[0], "C", 30);
+        assert_eq!(holders(&world, &plants, photo), []);
+        assert_readable(&mut world, &plants, photo);
+    }
+}
+
+#[test]
 fn verify_names_a_photo_that_an_archive_lacks_and_mend_copies_it_and_an_export_has_it() {
     let (mut world, plants, tablet) = fleet_with(Archiving { budget_bytes: 64 << 10, ..ARCHIVING });
     let [gone, rotten] = [1, 2].map(|seed| deliver(&mut world, tablet, plants[0], seed));
