@@ -3,12 +3,13 @@
 //! What a plant with a floor holds is worked out from the volumes of its eras and from its log. So every other checker
 //! holds its books and directories to what a plant that drops nothing would show.
 
+use super::facts::Thing;
 use super::holdings::Holdings;
 use super::{Checker, demand};
 use crate::{NodeId, World};
 use std::collections::BTreeSet;
 use twinlaw_archive::{Blocks, Certificate, EraId, Manifest, MemoryPlace};
-use twinlaw_history::Hash;
+use twinlaw_history::{Hash, PhotoId};
 use twinlaw_store::LogPosition;
 
 /// What is known of one life of a plant.
@@ -21,6 +22,8 @@ pub(super) struct Floor {
     /// Those that it has gone by.
     certificates: Vec<Certificate>,
     was_empty: bool,
+    /// The photos that it has dropped from its log, and that its eras only call archived.
+    dropped_photos: BTreeSet<Thing>,
     is_to_leap: bool,
     absence: Option<Absence>,
 }
@@ -66,7 +69,9 @@ impl Checker {
             let has_changed_lines = earlier.is_some_and(|earlier| line.iter().all(|it| it.id() != earlier.manifest));
             self.tally.add("eras: leaps", (floor.is_to_leap && era > floor.era).into());
             self.tally.add("eras: leaps to a rival line of eras", (has_changed_lines && era > floor.era).into());
-            let (was_empty, absence) = (machine.holdings.seals.is_empty(), floor.absence.take());
+            // The root's decrees are no history that a plant must keep. Its fleet's folder has them, and so may each enrolment.
+            let mut writers = machine.holdings.log.iter().filter_map(|pack| pack.writer());
+            let (was_empty, absence) = (writers.all(|writer| writer == world.root().id()), floor.absence.take());
             *floor = Floor { position, era, was_empty, absence, ..Floor::default() };
         }
         floor.absence.take_if(|_| replica.is_ready() && !floor.is_to_leap);
@@ -112,9 +117,18 @@ impl Checker {
                 demand!("eras", is_safe, "{plant} dropped history for {era:?}, with {copies} copies of {object:?}");
             }
         }
+        let is_dropped = |it: &Thing| !left.things.contains(it) && !machine.floor.dropped_photos.contains(it);
+        let photos = BTreeSet::from_iter(machine.holdings.things.iter().copied().filter(is_dropped));
+        for photo in &photos {
+            let copies = super::photos::places_with(world, *photo).count();
+            let is_safe = copies >= world.archiving(plant).copies_min;
+            demand!("photos", is_safe, "{plant} dropped the logged {:?}, with {copies} copies", PhotoId(*photo));
+        }
         // The era may have photos and plans that never came to this plant.
         let gained = left.log.iter().filter(|pack| !pack.things().all(|it| machine.holdings.things.contains(&it)));
         Vec::from_iter(gained.cloned()).into_iter().for_each(|pack| self.machine(plant).holdings.add(pack));
+        self.tally.add("photos: dropped from a log, and in no era", photos.len());
+        self.machine(plant).floor.dropped_photos.extend(photos);
         self.tally.add("eras: drops", 1);
     }
 

@@ -1,5 +1,5 @@
-//! Photos that plants keep apart. A plant lets go of one, or says that it is archived, only once enough places have had it. At the
-//! end every plant can give each photo that a tablet acknowledged, and holds none in a file.
+//! Photos that plants keep apart. A plant lets go of one, or says that it is archived, only once enough places have had it
+//! while that plant held it. At the end every plant can give each photo that a tablet acknowledged, and holds none in a file.
 
 use super::facts::{PackFacts, Thing};
 use super::{Checker, demand};
@@ -10,8 +10,8 @@ use twinlaw_store::Disk;
 
 #[derive(Default)]
 pub(super) struct Photos {
-    /// The places that have had each photo whole and durably while some plant held it.
-    places: BTreeMap<Thing, BTreeSet<usize>>,
+    /// The places that have had each photo whole and durably while each plant held it.
+    places: BTreeMap<Thing, BTreeMap<NodeId, BTreeSet<usize>>>,
     /// Those that a plant has rightly called archived.
     archived: BTreeSet<Thing>,
 }
@@ -20,7 +20,7 @@ pub(crate) fn name_of(photo: PhotoId) -> String {
     format!("photos/{photo:.2}/{photo}")
 }
 
-fn places_with(world: &World, photo: Thing) -> impl Iterator<Item = usize> {
+pub(super) fn places_with(world: &World, photo: Thing) -> impl Iterator<Item = usize> {
     let name = name_of(PhotoId(photo));
     let has = move |index: &usize| {
         let place = &world.places()[*index];
@@ -36,7 +36,7 @@ impl Checker {
         let files = BTreeSet::from_iter(world.replica(plant).store().photos().ids().into_iter().map(|id| id.0));
         let earlier = std::mem::replace(&mut self.machine(plant).photo_files, files.clone());
         for photo in files.union(&earlier) {
-            self.photos.places.entry(*photo).or_default().extend(places_with(world, *photo));
+            self.photos.places.entry(*photo).or_default().entry(plant).or_default().extend(places_with(world, *photo));
         }
         for photo in files.difference(&earlier) {
             self.machine(plant).ever_logged.insert(*photo);
@@ -44,7 +44,7 @@ impl Checker {
             self.tally.add("photos: kept apart", 1);
         }
         for photo in earlier.difference(&files) {
-            let (copies, id) = (self.photos.places[photo].len(), PhotoId(*photo));
+            let (copies, id) = (self.photos.places[photo][&plant].len(), PhotoId(*photo));
             if world.disk(plant).snapshot().list().is_ok_and(|names| names.contains(&format!("torn-photo.{id}"))) {
                 self.tally.add("photos: files found damaged", 1);
                 self.note_losses_of(|it| it == photo, |_| false);
@@ -59,7 +59,8 @@ impl Checker {
     /// A plant has just written this pack.
     pub(super) fn check_archived_photos(&mut self, world: &World, plant: NodeId, pack: &PackFacts) {
         for photo in &pack.archived {
-            let (copies, id) = (self.photos.places.get(photo).map_or(0, BTreeSet::len), PhotoId(*photo));
+            let places = self.photos.places.get(photo).and_then(|by_plant| by_plant.get(&plant));
+            let (copies, id) = (places.map_or(0, BTreeSet::len), PhotoId(*photo));
             let is_true = copies >= world.archiving(plant).copies_min;
             demand!("photos", is_true, "{plant} said that {id:?} is archived, which {copies} archives had");
             self.photos.archived.insert(*photo);

@@ -88,10 +88,10 @@ impl Run {
         }
     }
 
-    /// The plants take turns to give each photo that was acknowledged and delivered.
+    /// Each plant gives each photo that was acknowledged and delivered.
     fn read_photos(&mut self) {
-        for (index, id) in self.check.delivered_photos().into_iter().enumerate() {
-            let plant = self.plants[index % self.plants.len()];
+        let (plants, photos) = (self.plants.clone(), self.check.delivered_photos());
+        for (plant, id) in plants.iter().flat_map(|plant| photos.iter().map(|id| (*plant, *id))) {
             let pending = self.world.begin(plant, move |core, reply| core.find_photo(id, reply));
             let found = self.wait(plant, pending).transpose();
             let found = found.unwrap_or_else(|| self.world.fetching(plant, |it| it.photo(id)));
