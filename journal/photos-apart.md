@@ -66,7 +66,7 @@ A tablet's link takes 200 ms for the photos, after 46 for the values. So about 1
 - It also found that a lone plant never looked in its archives, since that look followed a peer's empty answer.
 - A file that could not be read stayed a copy for ever. Photos now get the same tries as the log, and a file with a lost sector is set aside.
 - Twenty tests filled a plant's log with photos, and so no longer made an era. They use long notes now.
-- A plant may drop a logged photo that another plant has archived meanwhile, on the word of an attested era and with no read-back of its own. Three of the simulator's checks had to learn that.
+- A plant may drop a logged photo that another plant has archived meanwhile, on the word of an attested era. Three of the simulator's checks had to learn that. At first the plant read nothing back, which [could lose the last copy](promises-of-photos.md).
 
 ## What is left
 

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import clients
+import photos
 from calls import order
 from nemesis import Nemesis
 from nodes import Node, cli, now, within
@@ -166,6 +167,29 @@ def dead_archives(nemesis: Nemesis) -> None:
     nemesis.note("kill", node=plant.name)
     plant.start()
     time.sleep(10)
+
+
+def lose_photo_holders(nemesis: Nemesis) -> None:
+    """While no photo can be archived, a tablet delivers more than its budget, and so lets go. Its plant then loses its disk."""
+    fleet, rng = nemesis.fleet, nemesis.rng
+    tablet, plant = fleet.tablets[8], rng.choice(fleet.plants)
+    nemesis.copy(plant)
+    nemesis.archives.vanish(rng.sample(fleet.archives, rng.choice([1, 2])))
+    for _ in range(10):
+        nemesis.count += 1
+        photos.take(fleet, tablet, random.Random(rng.random()), f"aimed.{nemesis.count}", 8)
+        tablet.sync(plant, 3, "aimed")
+        time.sleep(0.3)
+    nemesis.lose_disk(plant, 0.3)
+    time.sleep(4)
+
+
+def rot_after_reading_back(nemesis: Nemesis) -> None:
+    """Objects and photos rot while plants still count on having read them back, and one archive goes back to a backup."""
+    nemesis.archives.put_back(nemesis.rng.choice(nemesis.fleet.archives))
+    for _ in range(3):
+        time.sleep(3)
+        nemesis.archives.rot()
 
 
 def slow_archive(nemesis: Nemesis) -> None:

@@ -29,7 +29,13 @@ def spoil(file: Path, others: list[Path], rng: random.Random) -> None:
 
 
 def is_sound(file: Path) -> bool:
-    return file.exists() and hashlib.sha256(file.read_bytes()).hexdigest() == file.name
+    prefix = b"tl1b" if file.parts[-3] == "photos" else b""
+    return file.exists() and sha(prefix + file.read_bytes()) == file.name
+
+
+def contents(place: Path) -> list[Path]:
+    """Its objects and photos."""
+    return sorted(file for kind in ("objects", "photos") for file in place.glob(f"{kind}/*/{'[0-9a-f]' * 64}"))
 
 
 class Archives:
@@ -74,10 +80,10 @@ class Archives:
             (place / name).write_text(text)
 
     def put_back(self, place: Path) -> None:
-        """It loses what it got in the last 15 s, but for objects that have no other sound copy."""
+        """It loses what it got in the last 15 s, but for objects and photos that have no other sound copy."""
         self.note("archive-behind", [place])
         (other,), since = set(self.places) - {place}, time.time() - 15
-        for file in [*place.glob("eras/[0l]*"), *place.glob("objects/*/[0-9a-f]*")]:
+        for file in [*place.glob("eras/[0l]*"), *contents(place)]:
             if file.stat().st_mtime > since and (
                 file.parent.name == "eras" or is_sound(other / file.relative_to(place))
             ):
@@ -112,7 +118,7 @@ class Archives:
         """Files are spoiled for good. Each name can rot in only one of the archives, and only if the other has it."""
         count = 0
         for n, (place, other) in enumerate((self.places, self.places[::-1])):
-            files = sorted([*place.glob("objects/*/[0-9a-f]*"), *place.glob("eras/0*")])
+            files = sorted([*contents(place), *place.glob("eras/0*")])
             for file in (it for it in files if int(it.name[-1], 16) % 2 == n and self.rng.random() < 0.3):
                 if (other / file.relative_to(place)).exists():
                     spoil(file, files, self.rng)
@@ -120,9 +126,9 @@ class Archives:
         self.note("archive-rot", [], files=count)
 
     def lie(self) -> None:
-        """Until the heal, both copies of half of the objects are wrong."""
+        """Until the heal, both copies of half of the objects and photos are wrong."""
         self.note("archive-lies", self.places)
-        files = sorted(self.places[0].glob("objects/*/[0-9a-f]*"))
+        files = contents(self.places[0])
         for name in (file.relative_to(self.places[0]) for file in files if self.rng.random() < 0.5):
             for file in (place / name for place in self.places if is_sound(place / name)):
                 self.truths[file] = file.read_bytes()
@@ -157,8 +163,9 @@ class Archives:
 
 
 def has_settled(plant: Node) -> bool:
-    archive = plant.status().get("archive")
-    return not archive or archive["store_bytes"] <= archive["budget_bytes"] and not archive["stalled"]
+    archive = (status := plant.status()).get("archive")
+    is_within = archive and archive["store_bytes"] <= archive["budget_bytes"] and not archive["stalled"]
+    return not archive or bool(is_within) and not status["photos_unarchived"]
 
 
 def command(fleet: Fleet, verb: str, *only: Path) -> None:
@@ -172,6 +179,9 @@ def mend(fleet: Fleet) -> None:
     command(fleet, "mend")
     for place in fleet.archives:
         command(fleet, "verify", place)
+        if not fleet.theme.buckets:
+            sound = [file.name for file in place.glob("photos/*/*") if is_sound(file)]
+            fleet.events.append({"is": "photo-folder", "place": place.name, "sound": sound})
 
 
 def export(fleet: Fleet, place: Path, signer: Node, part: str) -> None:

@@ -15,6 +15,7 @@ import check_fresh
 import check_lots
 import check_members
 import check_orders
+import check_photos
 import check_reads
 import check_saved
 import check_service
@@ -58,6 +59,9 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_aged.archives,
     check_aged.archived,
     check_aged.budgets,
+    check_photos.reads,
+    check_photos.archived,
+    check_photos.endings,
     check_tables.rows,
     check_tables.wholes,
     check_members.counting,

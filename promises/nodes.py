@@ -232,6 +232,7 @@ class Fleet:
         self.events: list[Json] = []
         self.stopping = threading.Event()
         self.shifts: list[list[str]] = []
+        self.photos: list[str] = []  # Those that `photos.take` had acknowledged.
         self.schemas: Schemas | None = None
         self.gauge = 0  # The next gauge to be recalled.
         self.nodes: list[Node] = []

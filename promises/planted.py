@@ -235,6 +235,12 @@ def old_retries_act(record: Record) -> None:
         order["answer"]["tick"] = "0"
 
 
+def lose_archived_photos(record: Record) -> None:
+    """Every plant lacks them, as if their promised copies had been destroyed."""
+    for final in record.of("final"):
+        final["photos"] |= dict.fromkeys(first(record, "photos-archived")["photos"])
+
+
 def load_twice(record: Record) -> None:
     trail = record.trails[first(record, "load", lambda load: load["part"] in record.trails)["part"]]
     trail.append(trail[0] | {"id": "f"})
@@ -353,6 +359,11 @@ PLANTED: dict[str, Plant] = (
         "an old retry counts once": old_retries_act,
         "needs no archive": change("order", has_part("OLD/"), problem="archive-stalled"),
         "archives are whole": change("archive-command", exit=3),
+        "a photo has its bytes": change("photo", lambda it: it["code"] == 200, sha="0"),
+        "an archived photo stays": lose_archived_photos,
+        "an archived photo is not denied": every("photo", bool, code=404),
+        "plants let go of photos": lambda r: first(r, "archive-command") and status(r).update(photos_unarchived=1),
+        "each archive has each photo": change("photo-folder", sound=[]),
         "plants drop": lambda r: first(r, "archive-command") and status(r)["archive"].update(floor_era=0),
         "let go is not good": every("glance", has_part("SPENT/"), shown="in-work"),
         "let go comes back": every("glance", has_part("SPENT/"), problem="deferred"),

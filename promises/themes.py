@@ -31,6 +31,7 @@ class Theme:
 ERAS = ("age", "dead_archives", "long_absence")
 MEMBERS = {"join": 0.3, "retire": 0.3, "replace": 0.3}
 WITH_ERAS, WITH_BUDGETS = partial(Theme, archives=True, seconds=60), partial(Theme, budgets=True, seconds=50)
+WITH_PHOTOS = partial(WITH_ERAS, plants=(4,), sites=2, budgets=True)
 THEMES = {
     "mixed": Theme(aimed={"kill_during_import": 0.3}, once=("dead_neighbour",)),
     "lost-cause": Theme(aimed={"lost_cause": 0.7, "carried_away": 0.4}),
@@ -130,4 +131,6 @@ THEMES = {
         once=("age",),
     ),
     "years-disks": WITH_ERAS(plants=(4,), budgets=True, seconds=70, plant_losses=(0,), disk_trouble=0.6, once=("age",)),
+    "photos": WITH_PHOTOS(once=("age", "lose_photo_holders", "restores_across_a_split", "rot_after_reading_back")),
+    "photos-buckets": WITH_PHOTOS(buckets=True, once=("age", "lose_photo_holders", "restores_across_a_split")),
 }
