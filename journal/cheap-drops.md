@@ -63,7 +63,12 @@ These fleets had no photos, and ran for 30 s. Each is one run, on a seed of its 
 | With format 3, keys and strikes | 0.9 | 29 s | 9.4 s | 21% | 1.57 | 37 s | 703 MiB |
 | The same at half the rates, with 64 MiB | 1.3 | 344 ms | 1.5 s | 0 | 1.30 | 4 s | 511 MiB |
 
-The plain twin alone takes about one core, so the second and third rows show only overload. Only the last run was read back, and every answer in it was right.
+The plain twin alone takes about one core, so the second and third rows show only overload. Only the last of them was read back, and every answer in it was right.
+
+One more run had photos, every change here, and nearly all of its cores: `--working-day --duration-s 25 --tablets 125 --disk-budget 128MiB`. Every answer was right, no order was refused, and memory peaked at 644 MiB.
+**It missed the other targets:** receipts' p99 was 623 ms, catch-up's 3.7 s, and the disk 1.27 times its budget. Eras lagged by 12 s, and only four of the six plants dropped in the measured time.
+Plants computed on 1.65 to 1.87 of their two cores. Ticks, the state machine and sockets took about 0.9 of a core, and the threads of eras and drops 0.3 to 0.7. Preparing drops was 0.15 of that, of which recent parts, on their first credit, were 0.09.
+Admission below the floor took 0.015. So the cores are now the bottleneck. The whole 60 s were not run with these changes.
 
 ## The roofline, and what is left
 
