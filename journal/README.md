@@ -110,6 +110,7 @@ For a first look, read these in order:
 - [A site that starts by itself, and snapshots](site-starts-and-snapshots.md)
 - [Handing orders over before the count changes](handovers.md)
 - [Founding, and who changes who counts](founding.md)
+- [Sick plants, and stops that fail no order](sick-plants.md)
 
 ## Spreading history among plants
 

@@ -1,11 +1,4 @@
-"""A plant's fsync hangs. It saves nothing and answers no hold, but `/health` gives 200 and the status names no disk problem.
-So a balancer goes on sending it holds.
-
-docs/guides/operator.md: `/health` "answers 200 while the node is ready and can save", and the status "names each problem and its cause".
-"""
-
-# expect: fail
-# run: by hand
+"""A plant's fsync hangs. `/health` must fail, or a balancer would go on sending it holds."""
 
 import http.client
 import threading

@@ -1,11 +1,5 @@
-"""One plant of four has a disk on which fsync hangs. At a sound plant, every release that rests on a new shift then takes 5 s,
-and a hold on that part waits behind it. A dead plant costs nothing of the kind.
+"""One plant of four has a disk on which fsync hangs. No release that rests on a new shift may wait for that plant."""
 
-docs/guarantees.md: "a slow peer holds up nobody else". The hung plant answers pings, so it stays in reach. `Holders::advance`
-(crates/exchange/src/spread/holders/mod.rs) gives it `STALLED_MS` anew for each shift, counted from the order.
-"""
-
-# expect: fail
 # run: by hand
 
 import statistics

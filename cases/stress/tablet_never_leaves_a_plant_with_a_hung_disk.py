@@ -1,12 +1,4 @@
-"""A tablet's `--peer` has a disk on which fsync hangs. The tablet stays with that plant, and a sync that names no peer does not
-end, although three sound plants are in reach. So a failed measurement reaches no plant, and they go on releasing its part.
-
-docs/protocol.md: "Once no `--peer` has served a tablet for 5 s, the tablet links to the nearest plant that does", and "A sync that
-names no peer tries each `--peer`, and then up to 12 other plants."
-"""
-
-# expect: fail
-# run: by hand
+"""A tablet's `--peer` has a disk on which fsync hangs. Its failed measurement must reach a sound plant all the same."""
 
 import threading
 import time

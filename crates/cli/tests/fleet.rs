@@ -160,6 +160,20 @@ fn a_run_on_one_machine_imitates_distance_a_split_and_a_lost_plant() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_run_is_right_beside_a_sick_plant_and_through_a_rolling_upgrade() {
+    let shape = "--plants 4 --tablets 4 --patches 1000 --order-rate 50 --duration-s 8 --json";
+    let upgrade = format!("--unfinalised --upgrade-from {}", env!("CARGO_BIN_EXE_twinlaw"));
+    for (more, says) in [("--hang-s 1 5 --slow-line-s 6 7", "answers again"), (&upgrade, "plant-03 has stopped")] {
+        let folder = tempfile::tempdir().unwrap();
+        let running = Running::start(folder.path(), &format!("fleet {shape} {more}"));
+        let log = running.1.reopen().unwrap();
+        let ((passed, output), log) = (running.finish(), std::io::read_to_string(log).unwrap());
+        assert!(passed && log.contains(says), "{log}{output}");
+    }
+}
+
+#[test]
 fn runs_with_other_rates_start_from_one_prepared_folder() {
     let folder = tempfile::tempdir().unwrap();
     let run = |more: &str| {

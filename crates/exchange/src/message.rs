@@ -71,6 +71,8 @@ pub(crate) enum Message {
     },
     Route(Route),
     Place(Place),
+    /// Why the sender, a plant, leaves its roles to others, or none once it takes them again.
+    Unfit(Option<crate::Unfit>),
     /// Means nothing. It opens a long link's windows before a shift needs them.
     Filler(Bytes),
     /// Asks a plant for its copies of these blocks of the archive.
@@ -272,6 +274,7 @@ cbor_enum!(Message, "a kind of message" {
     23 => Relayed { up, bundle },
     24 => Route(route),
     25 => Place(place),
+    170 => Unfit(cause),
     26 => Filler(bytes),
     41 => Ask(ask),
     42 => Echo(echo),

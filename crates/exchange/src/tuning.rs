@@ -59,6 +59,8 @@ tuning! {
     archive_slow_ms: 500, 50..=1_000;
     /// How long a read or an order waits for an archive that gives it nothing.
     archive_wait_ms: 10_000, 3_000..=20_000;
+    /// A plant whose disk has left one call unanswered for this long, and ended no commit, is unfit.
+    stall_ms: 2_000, 1_000..=8_000;
     /// How long a tick, or an import of ticks, is given to end before the next starts beside it.
     overlap_ms: 2, 1..=20;
 
@@ -93,6 +95,10 @@ tuning! {
     backlog_patience_ms: 4_000, 200..=4_000;
     /// How often spreading suffixes are looked at when nothing has been heard of them.
     spreading_look_ms: 250, 50..=500;
+    /// How long an order waits for the tree's reports on a shift, beyond two round trips, before each plant is asked.
+    canvass_ms: 100, 20..=1_000;
+    /// How long a sync waits for its second copy, beyond a round trip, before further plants are asked. It doubles each time.
+    second_copy_ask_ms: 150, 20..=1_000;
     /// The longest that a sync waits for a plant in reach to take its second copy.
     second_copy_ms: 10_000, 500..=15_000;
     /// How often the nearest plant is asked about suffixes that no other plant is known to have.

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use twinlaw_archive::Archive;
 use twinlaw_history::Role;
 use twinlaw_runtime::Config;
@@ -35,6 +35,8 @@ pub struct Settings {
     pub listen: Option<String>,
     /// Where a plant keeps its old history.
     pub archive: Option<Archive>,
+    /// How long `/health` fails before a stop, while calls are still answered. If none, that follows from how often it is checked.
+    pub drain: Option<Duration>,
     pub runtime: Config,
 }
 
@@ -57,7 +59,7 @@ pub enum NodeError {
     System(#[from] io::Error),
 }
 
-/// Runs a node until SIGTERM or SIGINT.
+/// Runs a node until SIGTERM or SIGINT. After SIGTERM it drains first, unless another signal comes.
 pub fn serve(settings: Settings) -> Result<(), NodeError> {
     let folder = DataFolder::open(&settings.data)?;
     let _lock = folder.lock()?;
@@ -85,27 +87,39 @@ pub(crate) fn bind(address: &str) -> Result<(TcpListener, SocketAddr), NodeError
     life::bind(address).map_err(|cause| NodeError::Listen { address: address.to_owned(), cause })
 }
 
+struct Signals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl Signals {
+    async fn next(&mut self) -> SignalKind {
+        tokio::select! {
+            _ = self.terminate.recv() => SignalKind::terminate(),
+            _ = self.interrupt.recv() => SignalKind::interrupt(),
+        }
+    }
+}
+
 async fn run(mut settings: Settings) -> Result<(), NodeError> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut signals =
+        Signals { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? };
     // A write past a limit on file size then fails like one to a full disk, and does not end the process.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     // The hooks of renewal tools send this, and a renewed certificate is taken up without it.
     let is_renewed = matches!(settings.api_security, ApiSecurity::Certificate { .. });
     let _hang_up = is_renewed.then(|| signal(SignalKind::hangup())).transpose()?;
-    let mut signalled = std::pin::pin!(async {
-        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
-    });
     if let Ok(room_bytes) = room_for_store(&DataFolder::open(&settings.data)?) {
         settings.runtime.archiving = settings.runtime.archiving.within(room_bytes);
     }
-    while let Some((running, stopped, is_leap)) = run_once(&settings, &mut signalled).await? {
+    while let Some((running, stopped, is_leap)) = run_once(&settings, &mut signals).await? {
         keep_port(&mut settings.api, running.api);
         settings.listen.iter_mut().zip(running.listen).for_each(|(address, bound)| keep_port(address, bound));
         // The operator spoke for the store as it was. Opening it again may cut its log.
         settings.runtime.start_alone &= is_leap;
         tokio::select! {
             is_closed = stopped.closes() => is_closed.then_some(()).ok_or(NodeError::StillOpen)?,
-            () = &mut signalled => return Ok(()),
+            _ = signals.next() => return Ok(()),
         }
     }
     Ok(())
@@ -124,10 +138,7 @@ fn is_full(error: &io::Error) -> bool {
 
 /// Serves until a signal, or until the data must be opened again. In that case it returns what it had open, and whether
 /// that is for a leap, which loses nothing.
-async fn run_once(
-    settings: &Settings,
-    signalled: impl Future<Output = ()>,
-) -> Result<Option<(Running, Stopped, bool)>, NodeError> {
+async fn run_once(settings: &Settings, signals: &mut Signals) -> Result<Option<(Running, Stopped, bool)>, NodeError> {
     let folder = DataFolder::open(&settings.data)?;
     folder.note_an_earlier_run();
     let (identity, tokens) = (folder.identity()?, Tokens::open(&folder)?);
@@ -182,11 +193,20 @@ async fn run_once(
 
     let mut reopening = false;
     let ending = async {
-        tokio::select! { () = signalled => {}, () = life.needs_reopening() => reopening = true, () = publish_later => {} }
+        let signal = tokio::select! {
+            signal = signals.next() => Some(signal),
+            () = life.needs_reopening() => None,
+            () = publish_later => None,
+        };
+        reopening = signal.is_none();
+        if signal == Some(SignalKind::terminate()) {
+            tokio::select! { () = api.drain(settings.drain) => {}, _ = signals.next() => {} }
+        }
         tracing::info!(reopening, "stopping");
     };
     // Requests in progress finish first, while the links that their answers may wait on are still up.
-    server.run(api, ending).await;
+    server.run(api.clone(), ending).await;
+    drop(api);
     let stopped = life.stop().await?;
     tracing::info!("stopped");
     Ok(reopening.then(|| (running, stopped, replica.store().is_to_leap())))

@@ -33,7 +33,7 @@ mod upkeep;
 pub use admit::{Admitted, Ahead, Appended, Batch, Commit, Missing, Outcome, Prepared, Writer};
 pub use disk::{
     Disk, File, FileLock, Guest, LOCK_FILE, MemoryDisk, NO_ROLLBACK_FILE, Overlay, RealDisk, Reserving, Share, StandIn,
-    is_unreadable, read_file, replace_file,
+    Standstill, is_unreadable, read_file, replace_file,
 };
 pub use error::{Damage, Error, Result};
 pub use floor::{Comparison, NewEra, Rise, nonce_after};

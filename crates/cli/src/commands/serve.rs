@@ -5,6 +5,7 @@ use crate::log::Log;
 use anyhow::Result;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, prelude::*};
 use twinlaw_archive::Archive;
@@ -60,6 +61,9 @@ pub struct Serve {
     /// Take plain HTTP from other machines too, such as a proxy that does TLS
     #[arg(long, conflicts_with = "api_cert")]
     api_plain: bool,
+    /// After SIGTERM, how long /health fails while calls are still answered, such as 10s [default: four times the gap between its checks]
+    #[arg(long, value_name = "TIME", value_parser = drain)]
+    drain: Option<Duration>,
     /// The least that is logged: off, error, warn, info, debug or trace
     #[arg(long, value_name = "LEVEL", default_value = "info")]
     log: LevelFilter,
@@ -111,7 +115,8 @@ impl Serve {
         let archiving = Archiving { budget_bytes, copies_min: self.min_archives.get(), ..Archiving::default() };
         let runtime =
             Config { peers, keepers, site, start_alone, advertise, archiving, disk_budget_bytes, ..Config::default() };
-        let served = twinlaw_node::serve(Settings { data, api, api_security, listen, archive, runtime });
+        let served =
+            twinlaw_node::serve(Settings { data, api, api_security, listen, archive, drain: self.drain, runtime });
         if !log.finish() {
             // Printing an error would hang too.
             std::process::exit(served.is_err().into());
@@ -129,6 +134,11 @@ fn budget(text: &str) -> Result<u64, String> {
             TABLET_BUDGET_BYTES_MIN >> 20
         )),
     }
+}
+
+fn drain(text: &str) -> Result<Duration, String> {
+    let time = text.parse::<jiff::SignedDuration>().ok().and_then(|time| Duration::try_from(time).ok());
+    time.filter(|time| time.as_secs() <= 3_600).ok_or_else(|| "give a time from 0s to 1h, such as 10s".to_owned())
 }
 
 fn site(name: &str) -> Result<String, String> {

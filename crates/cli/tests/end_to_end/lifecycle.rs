@@ -50,6 +50,23 @@ fn a_stop_answers_the_reads_that_wait() {
 }
 
 #[test]
+fn a_draining_plant_fails_its_health_check_and_takes_orders_until_a_second_signal() {
+    let site = Site::new();
+    site.plant("lyon", &[]).stop();
+    assert!(site.run("serve --data lyon --drain soon").stderr.contains("such as 10s"));
+    let plant = site.serve("lyon", "--drain 1h");
+    eventually("it was healthy", || (plant.get("/health").status == 200).then_some(()));
+    rustix::process::kill_process(plant.pid(), rustix::process::Signal::TERM).unwrap();
+    eventually("it drained", || (plant.get("/health").status != 200).then_some(()));
+    plant.get("/health").is_problem(503, "stopping", &["another"]);
+    plant.accept("k", hold("P", "H-1"));
+    let mut socket = std::net::TcpStream::connect(&plant.api).unwrap();
+    std::io::Write::write_all(&mut socket, b"GET /health HTTP/1.1\r\n\r\n").unwrap();
+    assert!(std::io::read_to_string(socket).unwrap().contains("connection: close"));
+    plant.stop();
+}
+
+#[test]
 fn a_device_is_enrolled_without_its_key_leaving_it() {
     let site = Site::new();
     let key = site.run("keygen --data bay-1").ok();

@@ -190,7 +190,9 @@ impl Fallback {
             self.tries.clear();
             return self.links.keys().copied().collect();
         }
-        if now_ms < self.served_ms + node.tuning().fallback_ms {
+        // A link that has only broken is often back at once. A plant that says that it cannot save is not.
+        let was_sent_away = node.links().iter().any(|(id, link)| is_own(id, link) && link.unsaved_history.is_some());
+        if now_ms < self.served_ms + node.tuning().fallback_ms && !was_sent_away {
             return Vec::new();
         }
         let mut candidates = candidates(self);

@@ -62,6 +62,8 @@ pub(crate) struct Link {
     pub peer_loose: u64,
     pub peer_whole: bool,
     pub peer_ready: bool,
+    /// What another plant last said of its fitness.
+    pub unfit: Option<crate::Unfit>,
     /// Both ends are plants, and the link is not for one exchange only.
     pub mesh: bool,
     pub opened_ms: u64,
@@ -116,6 +118,7 @@ impl Link {
             peer_loose: 0,
             peer_whole: false,
             peer_ready: false,
+            unfit: None,
             mesh: false,
             opened_ms: now_ms,
             greeted_ms: 0,
@@ -231,6 +234,8 @@ pub struct PlantLink<'a> {
     pub responsive: bool,
     /// It has caught up since it started.
     pub ready: bool,
+    /// Why it has said that it should have no role.
+    pub unfit: Option<crate::Unfit>,
     /// It is short of time, and should be spared what others can do.
     pub busy: bool,
     /// How long it usually takes to commit others' ticks.

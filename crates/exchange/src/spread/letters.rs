@@ -157,7 +157,7 @@ mod tests {
         let mut bench = Bench::new(Role::Plant);
         let [hub, keeper] = [1, 2].map(|start| bench.greeted_plant(start));
         let (mut spread, node) = (Spread::new(bench.node()), bench.node());
-        spread.update_place(node, &Default::default(), 2, 0);
+        spread.update_place(node, &Default::default(), 2, 0, true, &Default::default());
         let kept = |of| Word::Kept { tick: (node.me(), crate::level::FIRST_TIP), of };
         let mut is_believed = |stamper, of| {
             let stamped = node.links()[&stamper].stamp.unwrap().on(2, &mut kept(1));

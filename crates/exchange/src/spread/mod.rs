@@ -114,6 +114,11 @@ impl Spread {
         ranges
     }
 
+    /// Settles a suffix here without the reports that are still missing.
+    pub fn pass_over_stragglers(&mut self, tip: ChainTip) {
+        self.holders.pass_over_stragglers(tip);
+    }
+
     pub fn is_spreading(&self, start: LogPosition) -> bool {
         self.holders.at(start).next().is_some()
     }

@@ -8,6 +8,7 @@ use crate::level::SYNC_PING_MS;
 use crate::link::{Link, encode};
 use crate::message::Message;
 use crate::{Channel, LinkId, Node};
+use std::collections::BTreeSet;
 use twinlaw_history::Role;
 
 /// How long a link may be quiet before a ping: to a plant that is near or in use, and to a neighbour in the tree that
@@ -126,7 +127,16 @@ impl Spread {
         self.clog.is_clogged(hubs.map(|link| link.pulse.queueing_ms() > clog::LATE_MS), may_yield, now_ms)
     }
 
-    pub fn update_place(&mut self, node: &mut Node, fetch: &Fetch, counted_plants: usize, commit_ms: u64) {
+    /// No shift waits to settle for the `trailing` plants.
+    pub fn update_place(
+        &mut self,
+        node: &mut Node,
+        fetch: &Fetch,
+        counted_plants: usize,
+        commit_ms: u64,
+        is_fit: bool,
+        trailing: &BTreeSet<LinkId>,
+    ) {
         let (now_ms, was, old_tree) = (node.now_ms(), self.sites.place(), self.sites.tree().clone());
         let doubt_ms = node.tuning().relay_doubt_ms;
         let seen = |id: &LinkId| {
@@ -148,11 +158,12 @@ impl Spread {
         let is_busy = self.spared.is_busy(company, now_ms) || is_clogged;
         self.sites.set_clogged(is_clogged);
         self.sites.set_commit_ms(commit_ms);
-        self.sites.update(node.host().is_ready(), is_busy, node.mesh().iter().filter_map(seen));
+        self.sites.update(node.host().is_ready() && is_fit, is_busy, node.mesh().iter().filter_map(seen));
         self.sites.set_lagging(fetch.is_lagging(node));
         self.is_place_stale = false;
-        let in_reach = |id| node.link(id).is_some_and(|link| link.peer_ready && link.is_responsive(now_ms));
-        self.holders.set_tree(self.sites.tree(), in_reach, now_ms);
+        let is_able = |link: &Link| link.peer_ready && link.unfit.is_none() && link.is_responsive(now_ms);
+        let is_awaited = |id| node.link(id).is_some_and(is_able) && !trailing.contains(&id);
+        self.holders.set_tree(self.sites.tree(), is_awaited, now_ms);
         if self.sites.place() != was {
             self.sites.count_change();
             let place = Message::Place(self.sites.place());

@@ -27,6 +27,7 @@ pub(crate) struct Place {
     name: Option<u64>,
     /// None at a hub.
     pub parent: Option<Member>,
+    /// It has caught up, and is [fit](crate::fitness).
     pub ready: bool,
     /// It is [short of time](crate::spread::spared), and is spared what other plants can do.
     pub busy: bool,

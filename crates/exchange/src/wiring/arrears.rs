@@ -30,9 +30,13 @@ impl Exchange {
         }
     }
 
+    pub(super) fn tally_gap_ms(&self) -> u64 {
+        GAP_MS_PER_PLANT * self.node.mesh.len().max(4) as u64
+    }
+
     pub(super) fn sweep_arrears(&mut self) {
+        let gap_ms = self.tally_gap_ms();
         let Some(arrears) = &mut self.arrears else { return };
-        let gap_ms = GAP_MS_PER_PLANT * self.node.mesh.len().max(4) as u64;
         let mut words = arrears.take_confirmations(|tip| self.node.has_seen(tip).is_yes());
         words.extend(arrears.take_tallies(|writer| self.node.view.tips(writer), gap_ms, self.node.now.steady_ms));
         if let Some(behind) = arrears.take_unsaved(self.roster.others().keys().copied(), self.node.now.steady_ms) {

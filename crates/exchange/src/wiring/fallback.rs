@@ -42,10 +42,12 @@ impl Exchange {
 
     /// A tablet with nothing to hand over would not otherwise learn that its plant has fallen behind the fleet.
     pub(super) fn tell_of_unsaved_history(&mut self, links: impl IntoIterator<Item = LinkId>) {
+        let stall = self.cause_to_leave().map(|cause| cause.to_string());
         for id in links.into_iter().filter(|_| self.node.role == Role::Plant).collect::<Vec<_>>() {
             let link = self.node.links.get_mut(&id).filter(|link| link.peer.role() == Role::Tablet);
             let Some(link) = link else { continue };
             let reason = self.told_unsaved_history.clone().or_else(|| self.doubt.clone().filter(|_| link.peer_whole));
+            let reason = reason.or_else(|| stall.clone().filter(|_| !link.once));
             if link.unsaved_history != reason {
                 link.unsaved_history.clone_from(&reason);
                 self.node.send(id, &Message::UnsavedHistory(reason));

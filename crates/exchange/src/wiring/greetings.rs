@@ -80,8 +80,7 @@ impl Exchange {
 
     pub(super) fn on_hello(&mut self, id: LinkId, hello: Hello) {
         // Any other sync is small, or has its token here. But a plant that is catching up can serve none.
-        if hello.willing != Willing::No && (hello.is_new || !self.node.host.is_ready()) && self.refer(id, hello.willing)
-        {
+        if hello.willing != Willing::No && (hello.is_new || !self.can_serve_syncs()) && self.refer(id, hello.willing) {
             return;
         }
         let both_whole = hello.whole.filter(|_| self.node.is_whole());
@@ -128,6 +127,9 @@ impl Exchange {
         hello.offers.into_iter().for_each(|offer| self.on_offer(id, offer));
         self.take_enclosed(id);
         self.tell_of_unsaved_history([id]);
+        if self.unfit().is_some() {
+            self.tell_fitness(id);
+        }
         if hello.neighbours.is_some() {
             self.tell_neighbours([id]);
         }

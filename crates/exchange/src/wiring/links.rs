@@ -131,6 +131,7 @@ impl Exchange {
             heard_ms: link.pulse.heard_ms(),
             responsive: link.is_responsive(self.node.now.steady_ms),
             ready: link.peer_ready,
+            unfit: link.unfit,
             caught_up: link.opening.caught_up && link.vouch.introduced && self.held.has_copied(*id),
             standing: link.vouch.theirs,
             has_successor: self.roster.has_successor(link.peer.id()),

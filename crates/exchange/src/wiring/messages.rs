@@ -114,6 +114,7 @@ impl Exchange {
             }
             Message::Neighbours(_) => return Err("only a plant tells a tablet of its neighbours"),
             Message::UnsavedHistory(reason) => self.on_unsaved_history(id, reason)?,
+            Message::Unfit(cause) => self.on_unfit(id, cause),
             Message::Probe(hash) if both_whole => self.on_history_hash(id, hash, false),
             Message::Compare { opening, spans } if both_whole => self.on_compare(id, opening, spans)?,
             Message::Keep(parcel) if link.mesh => self.on_keep(id, parcel),

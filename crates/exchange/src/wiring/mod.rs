@@ -15,6 +15,7 @@ mod enclosed;
 mod fallback;
 mod fates;
 mod fetches;
+mod fitness;
 mod fleet;
 mod gate;
 mod greetings;
@@ -73,6 +74,8 @@ pub struct Exchange {
     sealer: crate::tablet::Sealer,
     carrier: crate::tablet::Carrier,
     spread: spread::Spread,
+    canvasses: crate::canvass::Canvasses,
+    fitness: crate::fitness::Fitness,
     safe: safe::Safe,
     lone: lone::Lone,
     roster: roster::Roster,
@@ -132,6 +135,8 @@ impl Exchange {
             sealer: Default::default(),
             carrier: crate::tablet::Carrier::new(host),
             spread: spread::Spread::new(&node),
+            canvasses: Default::default(),
+            fitness: Default::default(),
             safe: Default::default(),
             lone: Default::default(),
             roster: roster::Roster::load(host),
@@ -176,6 +181,7 @@ impl Exchange {
         if is_pause {
             self.node.links.values_mut().for_each(|link| link.pulse.on_pause(gap_ms, now.steady_ms));
             self.cold.on_pause(gap_ms);
+            self.fitness.on_pause(gap_ms, now.steady_ms);
         }
         self.touch.iter_mut().for_each(|touch| touch.on_time(self.node.now, now));
         self.node.now = now;
@@ -186,6 +192,7 @@ impl Exchange {
     /// change of work list, and at [`Exchange::wake_ms`].
     pub fn advance(&mut self) {
         self.fetch.on_batch_ended();
+        self.advance_fitness();
         self.take_work_list();
         self.take_commits();
         self.sweep_if_due();

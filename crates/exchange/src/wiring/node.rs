@@ -168,12 +168,13 @@ impl Node {
         self.mesh.iter().filter_map(|id| self.links.get(id)).filter(|link| link.peer.id() != self.me)
     }
 
-    /// The plants in reach, nearest first.
+    /// The plants in reach, nearest first. Those that are unfit come last.
     pub fn nearest_plants(&self) -> Vec<LinkId> {
         let near = self.mesh.iter().filter_map(|id| Some((*id, self.links.get(id)?)));
         let near = near
             .filter(|(_, link)| link.peer.id() != self.me && link.peer_ready && link.is_responsive(self.now.steady_ms));
-        let near: BTreeSet<_> = near.map(|(id, link)| (link.pulse.round_trip_ms().unwrap_or(u64::MAX), id)).collect();
+        let cost = |link: &Link| (link.unfit.is_some(), link.pulse.round_trip_ms().unwrap_or(u64::MAX));
+        let near: BTreeSet<_> = near.map(|(id, link)| (cost(link), id)).collect();
         near.into_iter().map(|(_, id)| id).collect()
     }
 

@@ -14,10 +14,15 @@ impl Exchange {
     }
 
     /// The syncs that wait for this plant. One that is only downloading waits for its own link.
-    fn waiting_syncs(&self) -> u64 {
+    pub(super) fn waiting_syncs(&self) -> u64 {
         let syncs =
             self.node.links.iter().filter(|(_, link)| link.once && link.greeted && link.peer.role() == Role::Tablet);
         syncs.filter(|(id, link)| !link.opening.level_sent || self.watches.is_working_for(**id)).count() as u64
+    }
+
+    /// A plant that is still catching up could serve no list until it has, and an unfit one may never end a sync.
+    pub(super) fn can_serve_syncs(&self) -> bool {
+        self.node.host.is_ready() && self.unfit().is_none()
     }
 
     /// Answers a tablet's hello with a referral, if a mate would serve it sooner. The tablet then ends the link.
@@ -28,8 +33,7 @@ impl Exchange {
         let mates =
             mates.map(|(link, mate)| Candidate { link, is_busy: mate.place.busy, round_trip_ms: round_trip_ms(link) });
         let mates = Vec::from_iter(mates);
-        // A plant that is still catching up could serve no list until it has.
-        let queue = if self.node.host.is_ready() { self.waiting_syncs() } else { u64::MAX };
+        let queue = if self.can_serve_syncs() { self.waiting_syncs() } else { u64::MAX };
         let is_busy = self.spread.sites().place().busy;
         let Some(mate) = self.loads.choose(queue, is_busy, mates.into_iter(), tablet, self.node.now.steady_ms) else {
             return false;

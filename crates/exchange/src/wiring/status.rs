@@ -68,7 +68,8 @@ impl Exchange {
                     && peer.behind_since_ms.is_none(),
                 round_trip_ms: link.pulse.round_trip_ms(),
                 silent_ms: Some(now_ms - link.pulse.heard_ms()),
-                problem: link.lack().as_ref().or(link.opening.problem.as_ref()).map(ToString::to_string),
+                problem: (link.unfit.map(|cause| cause.to_string()))
+                    .or_else(|| link.lack().as_ref().or(link.opening.problem.as_ref()).map(ToString::to_string)),
                 ..peer
             }
         });
@@ -87,7 +88,9 @@ impl Exchange {
 
     /// Ticks do not wait for a plant that is out of reach, but an operator should see what it lacks.
     fn spreading(&self) -> usize {
-        let is_in_reach = |plant: &WriterId| self.plants().any(|it| it.enrolment.id() == *plant && it.responsive);
+        let is_in_reach = |plant: &WriterId| {
+            self.plants().any(|it| it.enrolment.id() == *plant && it.responsive && it.unfit.is_none())
+        };
         let lacks = self.other_plants().keys().filter(|it| !is_in_reach(it)).filter_map(|it| self.lack_of(*it));
         lacks.map(|lack| lack.suffixes as usize).fold(self.spread.holders().len(), usize::max)
     }

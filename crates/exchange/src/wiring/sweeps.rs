@@ -88,6 +88,7 @@ impl Exchange {
         self.follower.sweep_links(&mut self.node);
         self.act_on_follower();
         self.sweep_gates();
+        self.sweep_fitness();
         self.sweep_referrals();
         self.sweep_downloads();
         self.carrier.set_importing(self.intake.is_busy());

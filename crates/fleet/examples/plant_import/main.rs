@@ -143,6 +143,7 @@ impl Bench<'_> {
         let (binary, peers) = (self.args.binary.clone(), peer.into_iter().collect());
         let started = Process::start(Launch {
             options: Vec::new(),
+            environment: Vec::new(),
             start_alone: false,
             node,
             binary,

@@ -144,6 +144,7 @@ async fn start_in(args: &Args, node: Node, data: PathBuf, scratch: &Path) -> Res
         patience,
         options: Vec::new(),
         start_alone: matches!(node, Node::Plant(_)),
+        environment: Vec::new(),
         cores: Default::default(),
     })
     .await

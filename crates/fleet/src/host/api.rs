@@ -144,6 +144,12 @@ impl Api {
         Ok(value.with_context(|| format!("{} does not count the bytes that it sends", self.node))?.parse()?)
     }
 
+    /// One try, as a balancer makes.
+    pub async fn is_healthy(&self) -> bool {
+        let answer = timeout(self.patience, self.spare.send("GET", "/health", "", &[])).await;
+        matches!(answer, Ok(Ok(Response { status: 200, .. })))
+    }
+
     pub async fn status(&self) -> Result<Status> {
         self.parse(&self.call("GET", "/v1/status", None, Bytes::new()).await?.body)
     }

@@ -47,7 +47,12 @@ impl Nodes {
 
     /// Ends a node with SIGKILL, and says how to start it again.
     pub fn kill(&self, node: Node) -> Launch {
-        self.running.lock().remove(&node).expect("the node is running").launch
+        self.take(node).launch
+    }
+
+    /// The node no longer counts as running, so it may end. It is killed when the result is dropped.
+    pub fn take(&self, node: Node) -> Process {
+        self.running.lock().remove(&node).expect("the node is running")
     }
 
     pub fn stop(&self) {
@@ -111,6 +116,9 @@ impl Share {
             if self.plan.has_several_sites() {
                 launch.options.extend(["--site".into(), self.plan.site(plant).into()]);
             }
+            if plant == 0 && self.plan.rig.hang_s.is_some() {
+                launch.environment = super::hang::environment(self)?;
+            }
             launch.start_alone = self.is_copied && plant == 0;
             self.start_node(launch).await?;
         }
@@ -143,13 +151,14 @@ impl Share {
     fn launch(&self, node: Node) -> Launch {
         Launch {
             node,
-            binary: self.binary.clone(),
+            binary: self.plan.rig.upgrade_from.as_ref().unwrap_or(&self.binary).clone(),
             data: self.data.join(node.to_string()),
             log: self.data.join(format!("{node}.log")),
             listen: None,
             advertise: None,
             peers: Vec::new(),
             options: Vec::new(),
+            environment: Vec::new(),
             start_alone: false,
             cores: Vec::new(),
             patience: self.patience(),

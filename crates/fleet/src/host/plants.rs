@@ -146,8 +146,11 @@ impl Plant<'_> {
     async fn submit(&self, order: Order, body: String) -> Result<()> {
         let (part, late_us) = (order.steps[0].part, self.clock.now_us() - order.due_us);
         let is_probe = matches!(part, Part::HoldProbe { .. });
-        let api = if is_probe { &self.probes } else { &self.api };
-        let (receipt, answer) = api.order_with_tries(body).await?;
+        let stand_in = self.share.stand_in_for(self.number, order.due_us as u32);
+        let other = stand_in.map(|plant| self.share.api(Node::Plant(plant)));
+        let api = other.as_ref().unwrap_or(if is_probe { &self.probes } else { &self.api });
+        let (receipt, mut answer) = api.order_with_tries(body).await?;
+        answer.refused |= answer.retries > 0 && self.share.plan.rig.upgrade_from.is_some();
         let delay_us = self.clock.now_us() - order.due_us;
         let (kind, accepted) = (order.steps[0].action.kind(), receipt.verdict == "accepted");
         if answer.refused && is_probe {
@@ -167,6 +170,7 @@ impl Plant<'_> {
         }
         self.share.journal.add(Record::Answered(Answered {
             plant: self.number,
+            stand_in,
             lanes,
             key: order.key,
             kind: kind.into(),

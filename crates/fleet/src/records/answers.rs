@@ -13,6 +13,9 @@ pub const IN_TIME_US: i64 = 1_000_000;
 #[serde(default)]
 pub struct Answered {
     pub plant: u32,
+    /// The plant that took it while its own was being upgraded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stand_in: Option<u32>,
     pub key: String,
     pub kind: String,
     pub due_us: i64,

@@ -208,7 +208,7 @@ fn condense(records: Vec<Record>) -> Vec<Record> {
             kept.push(record);
             continue;
         };
-        let slices = acknowledged.entry(order.plant).or_default();
+        let slices = acknowledged.entry(order.stand_in.unwrap_or(order.plant)).or_default();
         order.lanes.iter().for_each(|(slice, tally)| *slices.entry(*slice).or_default() += *tally);
         seconds.entry((order.plant, (order.due_us / 1_000_000) as u32)).or_default().add(order);
     }

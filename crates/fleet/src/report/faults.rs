@@ -23,7 +23,7 @@ pub struct Faults {
 impl Faults {
     /// These faults, and those that the run caused itself.
     pub fn with(&self, rig: &Rig) -> Faults {
-        let lost_plant = self.lost_plant.or(rig.kill_s.as_ref().map(|_| 0));
+        let lost_plant = self.lost_plant.or(rig.harms_plant_0().then_some(0));
         let nearest_site = self.nearest_site.clone().or(rig.sites.map(|_| site_name(1)));
         Faults { lost_plant, split_s: self.split_s.clone().or(rig.split_s.clone()), nearest_site }
     }

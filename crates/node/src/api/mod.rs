@@ -6,6 +6,7 @@ mod crowding;
 mod door;
 mod download;
 mod end_mark;
+mod health;
 mod input;
 mod limits;
 mod metrics;
@@ -55,6 +56,7 @@ pub(crate) struct Shared {
     tables: table::Tables,
     writes: Pool,
     statuses: Pool,
+    health: Arc<health::Health>,
     health_checks: Pool,
     /// One thread, so that changes to the list take turns.
     work_list: Pool,
@@ -80,6 +82,7 @@ impl Shared {
             recalls: Pool::new(&runtime, limits::RECALL_THREADS),
             tables: table::Tables::new(&runtime),
             writes: Pool::new(&runtime, limits::WRITE_THREADS),
+            health: health::Health::start(&runtime),
             health_checks: Pool::new(&runtime, 1),
             statuses: Pool::new(&runtime, limits::STATUS_THREADS),
             work_list: Pool::new(&runtime, 1),
@@ -90,5 +93,10 @@ impl Shared {
             pace: pace::Pace::default(),
             runtime,
         })
+    }
+
+    /// As [`health::Health::drain`].
+    pub async fn drain(&self, time: Option<std::time::Duration>) {
+        self.health.drain(&self.runtime, time).await;
     }
 }

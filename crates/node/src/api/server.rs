@@ -3,6 +3,7 @@
 use super::certificate::Tls;
 use super::crowding::{Crowding, Patience};
 use super::door::Door;
+use super::health::Health;
 use super::problem::Problem;
 use super::routes::Routes;
 use super::unparsed::{Muting, Turn};
@@ -12,6 +13,7 @@ use crate::node::bind;
 use crate::tasks::Tasks;
 use crate::watched::Watched;
 use axum::Router;
+use axum::http::{HeaderValue, header};
 use http_body_util::BodyExt;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -43,6 +45,7 @@ struct Connections {
     routes: Routes,
     tls: Option<Arc<Tls>>,
     crowding: Arc<Crowding>,
+    health: Arc<Health>,
     stopping: SetOnce<()>,
 }
 
@@ -82,7 +85,8 @@ impl Server {
     /// Serves until `stop`, then gives the requests in progress a short time to finish. None outlives the call.
     pub async fn run(self, api: Api, stop: impl Future<Output = ()>) {
         let (routes, crowding) = (Routes::new(&api), api.crowding.clone());
-        let shared = Arc::new(Connections { routes, tls: self.tls, crowding, stopping: SetOnce::new() });
+        let health = api.health.clone();
+        let shared = Arc::new(Connections { routes, tls: self.tls, crowding, health, stopping: SetOnce::new() });
         let (slots, tasks) = (&api.crowding.slots, Tasks::default());
         let all_slots = slots.available_permits() as u32;
         let accept_from = async |listener: Option<(TcpListener, SocketAddr)>| {
@@ -145,7 +149,15 @@ impl Connections {
                     let _until_the_body_is_dropped = &answering;
                     error
                 };
-                async { answer.await.map(|response| response.map(|body| body.map_err(keep))) }
+                async {
+                    answer.await.map(|mut response| {
+                        // A balancer moves only new connections, and a client may be sending as an idle one is closed.
+                        if self.health.is_draining() {
+                            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+                        }
+                        response.map(|body| body.map_err(keep))
+                    })
+                }
             });
             let mut connection =
                 std::pin::pin!(http.serve_connection(TokioIo::new(Muting(&mut stream, turn.clone())), counted));
@@ -210,7 +222,13 @@ mod tests {
     #[tokio::test]
     async fn a_full_server_drops_connections_that_ask_nothing_or_read_nothing() {
         let routes = Router::new().fallback(async || vec![0; 32 << 20]).into();
-        let server = Arc::new(Connections { routes, tls: None, crowding: Crowding::new(0), stopping: SetOnce::new() });
+        let server = Arc::new(Connections {
+            routes,
+            tls: None,
+            crowding: Crowding::new(0),
+            health: Arc::default(),
+            stopping: SetOnce::new(),
+        });
         let (listener, address) = bind_api("127.0.0.1:0").unwrap();
         let (mut clients, mut served) = (Vec::new(), tokio::task::JoinSet::new());
         for sent in ["", "GET / HT", "HEAD / HTTP/1.1\r\n\r\n", "HEAD / HTTP/1.1\r\n\r\nGE", "GET / HTTP/1.1\r\n\r\n"] {
@@ -230,7 +248,13 @@ mod tests {
     async fn a_client_that_sends_a_refused_body_for_a_minute_then_reads_why_unless_it_only_trickles() {
         for (piece_bytes, is_heard) in [(64 << 10, true), (1, false)] {
             let routes: Routes = Router::new().fallback(async || Problem::new(Code::TooLarge, "too large")).into();
-            let server = Connections { routes, tls: None, crowding: Crowding::new(1), stopping: SetOnce::new() };
+            let server = Connections {
+                routes,
+                tls: None,
+                crowding: Crowding::new(1),
+                health: Arc::default(),
+                stopping: SetOnce::new(),
+            };
             let (mut client, served) = tokio::io::duplex(1 << 10);
             tokio::spawn(
                 async move { server.speak_http(served, server.routes.clone(), limits::REMOTE_IDLE_TIME).await },
@@ -263,7 +287,13 @@ mod tests {
         trusted.add(CertificateDer::from_pem_file(scratch.path().join("api-cert.pem")).unwrap()).unwrap();
         let client = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
         let (routes, tls) = (Router::new().fallback(async || "history").into(), acceptor(Ipv4Addr::UNSPECIFIED));
-        let server = Arc::new(Connections { routes, tls, crowding: Crowding::new(1), stopping: SetOnce::new() });
+        let server = Arc::new(Connections {
+            routes,
+            tls,
+            crowding: Crowding::new(1),
+            health: Arc::default(),
+            stopping: SetOnce::new(),
+        });
         let (listener, address) = bind("127.0.0.1:0").unwrap();
         let connect_as = async |remote: &str| {
             let (socket, server) = (TcpStream::connect(address).await.unwrap(), server.clone());

@@ -138,6 +138,10 @@ fn longest_wait(submitted: &Submitted, deferred: &[Hash]) -> Range<u64> {
 
 impl PlantCore {
     pub(super) fn check_room(&mut self, order: &WaitingOrder) -> Result<()> {
+        if self.exchange.turns_callers_away() {
+            let detail = format!("{}: send this order to another plant", twinlaw_exchange::Unfit::Stalled);
+            return Err(Error::new(Code::Storage, detail));
+        }
         let size_bytes = self.plant.queue.size_bytes();
         // Other orders leave room for ordinary holds.
         let share = if order.is_hold() && order.size_bytes() < LARGE_ORDER_BYTES { 2 } else { 1 };

@@ -18,7 +18,7 @@ const WAIT_MS_MAX: u64 = 30_000;
 const REPEAT_WAIT_MS_MAX: u64 = TOUCH_MS;
 /// A new release goes to a tick after this long even if the others have not been heard, since it may have a receipt already.
 const FIRST_WAIT_MS_MAX: u64 = 300;
-/// While the plant is out of touch, a release is refused early once another kind of order has waited so long behind it.
+/// While the plant is cut off, a release is refused early once another kind of order has waited so long behind it.
 const IN_THE_WAY_MS_MAX: u64 = 1_000;
 const IN_THE_WAY_LOOK_MS: u64 = 250;
 
@@ -85,6 +85,14 @@ impl PlantCore {
         self.exchange.touch_lease().is_none_or(|lease| lease.covers(self.now.steady_ms))
     }
 
+    /// Whether too few plants answer for a release, even if this plant heard enough of them a moment ago.
+    fn is_cut_off(&mut self) -> bool {
+        let (me, counted) = (self.replica.identity().enrolment().name(), self.exchange.counted_plants());
+        let answering = self.exchange.plants().filter(|plant| plant.responsive).map(|plant| plant.enrolment.name());
+        let answering = BTreeSet::from_iter(answering.chain([me]).filter(|name| counted.contains(*name))).len();
+        !self.is_in_touch() || (2 * answering <= counted.len() && self.exchange.plants().any(|plant| !plant.responsive))
+    }
+
     /// The plants that have not been heard, while they are so many that releases wait.
     pub(super) fn out_of_touch_with(&mut self) -> Vec<String> {
         match self.is_in_touch() {
@@ -111,7 +119,8 @@ impl PlantCore {
 
     pub(super) fn await_touch(&mut self, mut submitted: Submitted) {
         let since_ms = submitted.since_ms;
-        if (submitted.is_in_the_way || self.now.steady_ms >= since_ms + WAIT_MS_MAX) && !self.is_in_touch() {
+        let is_overdue = self.now.steady_ms >= since_ms + WAIT_MS_MAX && !self.is_in_touch();
+        if is_overdue || (submitted.is_in_the_way && self.is_cut_off()) {
             let detail = self.why_out_of_touch(
                 "and has not decided the order: send it again under its key later, to another plant, or with \"allow_stale\": true",
             );
@@ -128,8 +137,8 @@ impl PlantCore {
     fn why_out_of_touch(&mut self, consequence: &str) -> String {
         let unheard = Some(listed(&self.out_of_touch_with())).filter(|names| !names.is_empty());
         let unheard = unheard.as_deref().unwrap_or("enough plants");
-        let detail =
-            format!("this plant has not heard from {unheard} in the last 5 s, so it may lack a hold, {consequence}");
+        let span = if self.is_in_touch() { "since the order came" } else { "in the last 5 s" };
+        let detail = format!("this plant has not heard from {unheard} {span}, so it may lack a hold, {consequence}");
         let trouble = self.exchange.counting_trouble().map(|trouble| format!(". Note that {trouble}"));
         self.exchange.with_dial_trouble(detail + &trouble.unwrap_or_default())
     }
@@ -173,13 +182,15 @@ impl PlantCore {
             return;
         }
         let (now_ms, is_in_touch, lease) = (self.now.steady_ms, self.is_in_touch(), self.exchange.touch_lease());
+        let may_look = self.plant.releases.look_ms <= Some(now_ms);
+        let is_cut_off = may_look && self.is_cut_off();
         let (releases, queue) = (&mut self.plant.releases, &mut self.plant.queue);
         releases.out_of_touch_ms = releases.out_of_touch_ms.max((!is_in_touch).then_some(now_ms));
         let mut in_the_way = Vec::new();
-        if is_in_touch {
-            releases.look_ms = None;
-        } else if releases.look_ms <= Some(now_ms) {
+        if may_look {
             releases.look_ms = Some(now_ms + IN_THE_WAY_LOOK_MS);
+        }
+        if is_cut_off {
             in_the_way = queue.mark_in_the_way(now_ms.saturating_sub(IN_THE_WAY_MS_MAX));
         }
         let is_heard = |(came_ms, _): &&(u64, Ticket)| {

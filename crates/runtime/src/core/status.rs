@@ -112,9 +112,16 @@ fn name(snapshot: &Snapshot, writer: WriterId) -> String {
 }
 
 impl Core {
+    /// Fails while this is a plant whose disk has stopped answering.
+    pub fn require_commits_to_end(&mut self) -> Result<()> {
+        let stall = self.exchange().unfit().filter(|unfit| *unfit == exchange::Unfit::Stalled);
+        stall.map_or(Ok(()), |cause| Err(crate::Error::new(crate::Code::Storage, cause.to_string())))
+    }
+
     pub fn status(&mut self, reply: Reply<Status>) {
         let plant = self.plant().map(PlantCore::status).unwrap_or_default();
         let (replica, budget) = (self.replica().clone(), self.tablet().map(|tablet| tablet.budget_status()));
+        let stall = self.require_commits_to_end().err().map(|error| error.to_string());
         let exchange = self.exchange();
         let (snapshot, enrolment) = (replica.store().snapshot(), replica.identity().enrolment());
         let is_plant = enrolment.role() == Role::Plant;
@@ -159,7 +166,7 @@ impl Core {
         let grown = plant.grown;
         let complete = move |replica: &Replica| {
             (status.entries, status.history_hash) = replica.entries_and_hash()?;
-            status.disk_problem = replica.disk_problem();
+            status.disk_problem = stall.or_else(|| replica.disk_problem());
             status.recovery = Recovery::of(replica)?;
             if let Some(budget) = &mut status.budget {
                 budget.used_bytes = replica.used_bytes()?;

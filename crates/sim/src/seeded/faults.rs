@@ -69,7 +69,7 @@ pub(super) struct Faults {
     /// No more are started.
     pub over: bool,
     /// The nodes whose disks are failing or full.
-    failing: BTreeSet<NodeId>,
+    pub failing: BTreeSet<NodeId>,
     /// Those whose disks ever were. Their logs may have ends without parity, where a lost sector is a loss.
     ever_failing: BTreeSet<NodeId>,
     /// The nodes that have lost a bit or a sector. More damage near the first could be past repair, which is a loss.
@@ -146,7 +146,7 @@ impl Run {
         }
     }
 
-    fn cut(&mut self, from: NodeId, to: NodeId, outage_ms: u64) {
+    pub(super) fn cut(&mut self, from: NodeId, to: NodeId, outage_ms: u64) {
         self.world.cut_one_way(from, to);
         self.later(outage_ms, move |run| {
             tracing::info!(ms = run.world.now_ms(), "{from} and {to} are healed");

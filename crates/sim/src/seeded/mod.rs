@@ -25,6 +25,7 @@ mod results;
 mod returning;
 mod seats;
 mod shape;
+mod sick;
 mod sites;
 mod suspending;
 mod theme;

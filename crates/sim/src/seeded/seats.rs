@@ -34,7 +34,9 @@ impl Run {
     }
 
     pub(super) fn note_a_whole_fleet(&mut self) {
-        self.faults.was_whole |= self.check.reach.is_formed && self.harmed_and_unharmed().0 == 0;
+        // A disk that is lost before `found` has ended makes that need force.
+        self.faults.was_whole |=
+            !self.world.is_being_founded() && self.check.reach.is_formed && self.harmed_and_unharmed().0 == 0;
     }
 
     pub(super) fn await_seats(&mut self) {

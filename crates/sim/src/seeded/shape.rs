@@ -63,6 +63,9 @@ impl Shape {
         for action in super::eras::FAULTS.iter().filter(|_| has_eras) {
             deck.extend(std::iter::repeat_n(*action, among(rng, &[0, 0, 3, 8])));
         }
+        for action in super::sick::FAULTS.iter().filter(|_| theme == Some(Theme::Sick)) {
+            deck.extend(std::iter::repeat_n(*action, among(rng, &[2, 4, 12])));
+        }
         let has_budgets = theme == Some(Theme::Budgets) || (theme == Some(Theme::Photos) && rng.bool());
         for action in super::budgets::WORK.iter().filter(|_| has_budgets) {
             deck.extend(std::iter::repeat_n(*action, deck.len() / among(rng, &[6, 16])));

@@ -23,6 +23,8 @@ pub enum Theme {
     Photos,
     /// Large fleets whose sites keep a beat through splits, so that questions and echoes go by letter.
     Beats,
+    /// Hung disks, slow lines, plants that hear nothing, and plants that hand over and stop.
+    Sick,
     /// Plants that join, return, or are retired, revoked, replaced or wiped, over slow links. Its only work is holds and releases.
     Members,
 }
@@ -52,7 +54,7 @@ impl Theme {
             Theme::Budgets => &["site cut off", "full disk", "failing writes", "power loss in a job"],
             Theme::Beats => &["one-way cut", "dropped connections", "pause"],
             Theme::Leaving => &["a node leaves", "lost cause", "lost lane"],
-            Theme::Members => &[],
+            Theme::Sick | Theme::Members => &[],
         };
         action.strip_prefix("fault: ").is_some_and(|fault| faults.contains(&fault))
     }

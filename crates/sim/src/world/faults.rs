@@ -63,6 +63,14 @@ impl World {
         self.schedule(duration_ms, Event::Task(process, Task::Resume));
     }
 
+    /// The next sync that a plant's commit waits for does not return until this time is over, and no later job runs. The core
+    /// goes on, and so the plant answers pings.
+    pub fn hang_disk(&mut self, plant: NodeId, duration_ms: u64) {
+        if let Some(running) = &mut self.nodes[plant.0].running {
+            running.hung_until_ms = running.hung_until_ms.max(self.now_ms + duration_ms);
+        }
+    }
+
     /// Overloads the node: each job waits up to this much longer, before it runs and after. Its links stay quick.
     pub fn slow_down(&mut self, node: NodeId, by_ms: u64) {
         self.nodes[node.0].slowed_ms = by_ms;

@@ -150,6 +150,11 @@ impl World {
         self.network.bytes_per_ms.insert((from, to), bytes_per_ms);
     }
 
+    /// Undoes [`World::set_rate`].
+    pub fn unset_rate(&mut self, from: NodeId, to: NodeId) {
+        self.network.bytes_per_ms.remove(&(from, to));
+    }
+
     /// Puts nodes at a site. [`World::set_distance`] overrides this, and the delays of a node at no site are drawn.
     pub fn place(&mut self, nodes: &[NodeId], site: Site) {
         self.network.sites.extend(nodes.iter().map(|node| (*node, site)));

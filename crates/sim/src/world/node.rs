@@ -58,6 +58,10 @@ pub(super) struct Running {
     pub paused_until_ms: u64,
     /// What fell due during a pause.
     backlog: Vec<Task>,
+    /// Its disk hangs until then.
+    pub hung_until_ms: u64,
+    /// A job waits for that disk, and the later ones wait behind it.
+    is_jammed: bool,
     /// Jobs that have run, and whose results the core has yet to see.
     unapplied: usize,
     /// Those, and the ones that have yet to run.
@@ -204,6 +208,22 @@ impl World {
         self.nodes[node.0].running.as_ref().is_some_and(|running| self.now_ms < running.paused_until_ms)
     }
 
+    /// What SIGTERM begins: a running plant gives its roles to the others. True once that is done.
+    pub fn hand_over(&mut self, plant: NodeId) -> bool {
+        self.advance_at(plant, self.now_ms);
+        self.nodes[plant.0].running.as_mut().expect("the plant is running").core.exchange().hand_over()
+    }
+
+    /// Why a running plant leaves its roles to the others, if it does.
+    pub fn unfit(&mut self, plant: NodeId) -> Option<twinlaw_exchange::Unfit> {
+        self.nodes[plant.0].running.as_mut()?.core.exchange().unfit()
+    }
+
+    /// Whether an operator's first `found` has yet to be answered.
+    pub(crate) fn is_being_founded(&self) -> bool {
+        self.nodes.iter().any(|node| node.founds)
+    }
+
     /// How often the node has been started.
     pub fn life(&self, node: NodeId) -> u64 {
         self.nodes[node.0].life
@@ -294,6 +314,8 @@ impl World {
                 advance_ms: u64::MAX,
                 paused_until_ms: 0,
                 backlog: Vec::new(),
+                hung_until_ms: 0,
+                is_jammed: false,
                 unapplied: 0,
                 jobs: 0,
                 links_accepted: 0,
@@ -349,6 +371,12 @@ impl World {
         }
         if running.paused_until_ms > 0 {
             running.backlog.extend((!matches!(task, Task::Resume)).then_some(task));
+            return false;
+        }
+        running.is_jammed = now_ms < running.hung_until_ms && (running.is_jammed || matches!(task, Task::GoOn(_)));
+        if running.is_jammed && matches!(task, Task::Run(..) | Task::GoOn(_)) {
+            let left_ms = running.hung_until_ms - now_ms;
+            self.schedule(left_ms, Event::Task(process, task));
             return false;
         }
         running.core.set_time(Now { steady_ms: now_ms - running.started_ms, wall_ms });

@@ -36,6 +36,7 @@ mod scripted;
 mod seeds;
 mod shelves;
 mod showing;
+mod sick_plants;
 mod sites;
 mod slow_disk;
 mod slow_keepers;

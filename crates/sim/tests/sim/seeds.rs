@@ -78,13 +78,16 @@ fn the_first_seeds_with_photos_kept_apart_keep_every_promise() {
 #[test]
 fn the_first_seeds_with_budgets_keep_every_promise() {
     let mut tally = Tally::default();
-    for seed in 0..30 {
+    // Such a repeat is rare, and any new timer moves it to other seeds.
+    for seed in 0..200 {
         println!("seed {seed}");
         tally.merge(&twinlaw_sim::run(seed, Some(twinlaw_sim::Theme::Budgets)).tally);
+        let wanted = ["budgets: parts that came back", "budgets: repeats answered with no ids"];
+        if seed >= 29 && wanted.iter().all(|wanted| tally.count(wanted) > 0) {
+            return;
+        }
     }
-    for wanted in ["budgets: parts that came back", "budgets: repeats answered with no ids"] {
-        assert!(tally.count(wanted) > 0, "no seed had {wanted}");
-    }
+    panic!("no seed had a part that came back, or a repeat that was answered with no ids");
 }
 
 #[test]
@@ -95,6 +98,18 @@ fn the_first_seeds_with_beats_keep_every_promise() {
         tally.merge(&twinlaw_sim::run(seed, Some(twinlaw_sim::Theme::Beats)).tally);
     }
     assert!(tally.count("fault: split on a beat") > 0);
+}
+
+#[test]
+fn the_first_seeds_with_sick_plants_keep_every_promise() {
+    let mut tally = Tally::default();
+    for seed in 0..40 {
+        println!("seed {seed}");
+        tally.merge(&twinlaw_sim::run(seed, Some(twinlaw_sim::Theme::Sick)).tally);
+    }
+    for wanted in ["plants that found their disks hung", "fault: slow line", "fault: stop after a handover"] {
+        assert!(tally.count(wanted) > 0, "no seed had {wanted}");
+    }
 }
 
 #[test]

@@ -65,6 +65,11 @@ impl Store {
         Ahead { snapshot: self.last_appended(), _no_undoing: no_undoing }
     }
 
+    /// As [`Disk::standstill`](crate::Disk::standstill).
+    pub fn standstill(&self) -> Option<crate::Standstill> {
+        self.disk.standstill()
+    }
+
     pub(crate) fn last_appended(&self) -> Snapshot {
         let line = self.pipeline.line.lock();
         line.pending.back().cloned().unwrap_or_else(|| self.snapshot())

@@ -9,6 +9,7 @@ mod small;
 mod stand_in;
 mod temporary;
 mod unreadable;
+mod waits;
 
 pub use memory::MemoryDisk;
 pub use overlay::Overlay;
@@ -22,6 +23,7 @@ pub use temporary::NO_ROLLBACK_FILE;
 pub(crate) use temporary::{PREFIX as TEMPORARY_PREFIX, Temporaries, Temporary};
 pub use unreadable::is_unreadable;
 pub(crate) use unreadable::{PAGE_BYTES, SECTOR_BYTES, read_or_zeros};
+pub use waits::Standstill;
 
 use bytes::Bytes;
 use std::io;
@@ -106,6 +108,11 @@ pub trait Disk: Send + Sync {
 
     /// Says that damage to this file has been undone.
     fn note_mended(&self, _name: &str) {}
+
+    /// None unless the disk keeps count, and some write or sync has yet to return. It never waits.
+    fn standstill(&self) -> Option<Standstill> {
+        None
+    }
 
     /// The caller holds no lock, and is about to wait for a sync. A simulator lets other work go on here.
     fn give_way(&self) {}

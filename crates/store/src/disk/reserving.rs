@@ -3,7 +3,8 @@
 //! Room that the file system has is anybody's. So the reserve shrinks only when such a write has found no room, and only by what
 //! that write needs. It grows again as soon as a file is removed.
 
-use super::{Disk, File, PAGE_BYTES, Syncing, TEMPORARY_PREFIX};
+use super::waits::Waits;
+use super::{Disk, File, PAGE_BYTES, Standstill, Syncing, TEMPORARY_PREFIX};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -43,6 +44,8 @@ pub struct Reserving {
     serves_commits: bool,
     sizes: Mutex<[Size; 2]>,
     drafts: Mutex<BTreeMap<String, Right>>,
+    /// Every write of a node passes through here, so this is where a disk that hangs shows.
+    waits: Arc<Waits>,
 }
 
 impl Reserving {
@@ -50,7 +53,8 @@ impl Reserving {
     pub fn new(below: Arc<dyn Disk>, serves_commits: bool) -> Arc<Reserving> {
         let kept_bytes = below.reserved_bytes();
         let sizes = Mutex::new([Size { wanted_bytes: kept_bytes, kept_bytes, borrowers: 0 }, Size::default()]);
-        Arc::new_cyclic(|this| Reserving { below, this: this.clone(), serves_commits, sizes, drafts: Mutex::default() })
+        let (drafts, waits) = Default::default();
+        Arc::new_cyclic(|this| Reserving { below, this: this.clone(), serves_commits, sizes, drafts, waits })
     }
 
     pub fn kept_bytes(&self, share: Share) -> u64 {
@@ -131,7 +135,7 @@ impl Reserving {
         let mut given_bytes = 0u64;
         loop {
             let step_bytes = (given_bytes / 8 + 1).next_multiple_of(PAGE_BYTES);
-            match write() {
+            match self.waits.during(&write) {
                 Err(error) if is_full(&error) && self.give(own, step_bytes) => given_bytes += step_bytes,
                 written => return written,
             }
@@ -145,7 +149,7 @@ impl Reserving {
     }
 
     fn handle(&self, file: Arc<dyn File>, right: Right) -> Arc<dyn File> {
-        Arc::new(Handle { file, disk: self.this.clone(), right })
+        Arc::new(Handle { file, disk: self.this.clone(), right, waits: self.waits.clone() })
     }
 }
 
@@ -188,7 +192,7 @@ impl Disk for Reserving {
     }
 
     fn sync_folder(&self) -> io::Result<()> {
-        self.below.sync_folder()
+        self.waits.during(|| self.below.sync_folder())
     }
 
     fn check_names(&self) -> io::Result<()> {
@@ -236,8 +240,12 @@ impl Disk for Reserving {
         self.below.note_mended(name);
     }
 
+    fn standstill(&self) -> Option<Standstill> {
+        self.waits.standstill()
+    }
+
     fn give_way(&self) {
-        self.below.give_way();
+        self.waits.during(|| self.below.give_way());
     }
 
     fn park(&self, limit: Duration) {
@@ -250,6 +258,7 @@ struct Handle {
     /// An open file must not keep the folder locked.
     disk: Weak<Reserving>,
     right: Right,
+    waits: Arc<Waits>,
 }
 
 impl File for Handle {
@@ -263,7 +272,7 @@ impl File for Handle {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let write = || self.file.write_at(offset, bytes);
-        write().or_else(|error| {
+        self.waits.during(write).or_else(|error| {
             let share = *self.right.lock();
             self.disk.upgrade().filter(|_| is_full(&error)).ok_or(error)?.with_room(share, write)
         })
@@ -274,7 +283,11 @@ impl File for Handle {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync()
+        let synced = self.waits.during(|| self.file.sync());
+        if *self.right.lock() == Some(Share::Urgent) {
+            self.waits.on_commit_synced();
+        }
+        synced
     }
 
     fn sync_behind(self: Arc<Self>) -> Option<Syncing> {

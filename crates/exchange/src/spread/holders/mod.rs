@@ -53,6 +53,8 @@ struct Suffix {
     is_unannounced: bool,
     /// Since when an order, here or at another plant, has waited for it.
     hurried_ms: Option<u64>,
+    /// A [canvass](crate::canvass) has shown that only stragglers lack it.
+    is_canvassed: bool,
     /// Its parts, if a tablet handed it to this plant.
     parts: Vec<String>,
 }
@@ -200,6 +202,11 @@ impl Holders {
         self.heard_of(tip, now_ms).filter(|it| it.hurried_ms.is_none()).map(|it| it.hurried_ms = Some(now_ms)).is_some()
     }
 
+    pub fn pass_over_stragglers(&mut self, tip: ChainTip) {
+        self.suffixes.entry(tip).and_modify(|suffix| suffix.is_canvassed = true);
+        self.stirred.insert(tip);
+    }
+
     /// `in_reach` tells the neighbours that can be waited for.
     pub fn set_tree(&mut self, tree: &Tree, in_reach: impl Fn(LinkId) -> bool, now_ms: u64) {
         let awaited: BTreeSet<_> = tree.neighbours().filter(|link| in_reach(*link)).collect();
@@ -240,7 +247,7 @@ impl Holders {
     fn advance(&mut self, tip: ChainTip, now_ms: u64) {
         let Some(suffix) = self.suffixes.get_mut(&tip) else { return };
         let Some(range) = suffix.range.clone() else { return };
-        let is_overdue = now_ms >= suffix.since_ms + SPREAD_MS;
+        let is_overdue = suffix.is_canvassed || now_ms >= suffix.since_ms + SPREAD_MS;
         let is_done = |link: LinkId, needed: Cover| {
             let Some(reported_ms) = self.awaited.get(&link) else { return true };
             let has_stalled = suffix.hurried_ms.is_some_and(|ms| now_ms >= ms.max(*reported_ms) + STALLED_MS);
@@ -248,7 +255,8 @@ impl Holders {
         };
         let can_wait = suffix.hurried_ms.is_none() || now_ms < self.lost_ms + STALLED_MS;
         let is_patient = now_ms < self.patient_until_ms && can_wait && !is_overdue;
-        if is_patient || now_ms < self.calm_ms || !self.tree.children.iter().all(|link| is_done(*link, Cover::Branch)) {
+        let is_shaken = now_ms < self.calm_ms && !is_overdue;
+        if is_patient || is_shaken || !self.tree.children.iter().all(|link| is_done(*link, Cover::Branch)) {
             return;
         }
         let (ours, needed) =

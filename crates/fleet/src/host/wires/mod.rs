@@ -23,7 +23,7 @@ use self::pipe::{Cap, Route};
 use super::clock::{Clock, NEVER_US};
 use crate::days::SLOW_SITE_MBIT_S;
 use crate::plan::Plan;
-use crate::rig::{Rig, span_us};
+use crate::rig::{Rig, SLOW_LINE_MBIT_S, span_us};
 use crate::workload::{Node, Workload};
 
 const PLANTS_A_THREAD: usize = 6;
@@ -42,6 +42,8 @@ struct Network {
     places: BTreeMap<Node, Place>,
     /// The rough day's slow site, with its links out and in.
     slow_site: Option<(u32, [Arc<Cap>; 2])>,
+    /// Plant 0's line to the other plants while that is slow, out and in.
+    slow_line: [Arc<Cap>; 2],
     callers: Callers,
     /// Where each plant really listens.
     plants: Mutex<BTreeMap<u32, String>>,
@@ -72,6 +74,7 @@ impl Wires {
         let slow_site = plan.rough().map(|rough| rig.site(rough.at_slow_site[0], plants));
         let network = Arc::new(Network {
             slow_site: slow_site.map(|site| (site, [SLOW_SITE_MBIT_S; 2].map(Cap::new))),
+            slow_line: [SLOW_LINE_MBIT_S; 2].map(Cap::new),
             rig,
             places,
             callers: Callers::default(),
@@ -152,7 +155,13 @@ impl Network {
                 _ => None,
             }
         });
+        let slow_line = match (from, to) {
+            (Node::Plant(0), Node::Plant(_)) => Some(self.slow_line[0].clone()),
+            (Node::Plant(_), Node::Plant(0)) => Some(self.slow_line[1].clone()),
+            _ => None,
+        };
         Route {
+            slow_line: slow_line.zip(span_us(&rig.slow_line_s)),
             between_sites,
             up: sender.up.clone(),
             delay: Duration::from_micros(rig.round_trip_ms(sender.site, receiver.site) * 500),

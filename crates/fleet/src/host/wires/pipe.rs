@@ -49,6 +49,8 @@ impl Cap {
 pub struct Route {
     pub up: Arc<Cap>,
     pub between_sites: Option<Arc<Cap>>,
+    /// A further cap, between these times of the run.
+    pub slow_line: Option<(Arc<Cap>, (i64, i64))>,
     pub delay: Duration,
     pub down: Arc<Cap>,
     /// Nothing arrives between these times of the run. It comes afterwards, as TCP would send it again.
@@ -80,7 +82,10 @@ impl Route {
                 // A reset travels as the end does: behind all that was sent before it.
                 let bytes = from.read_buf(&mut buffer).await.unwrap_or(0);
                 let place = room.acquire_many(bytes as u32).await.expect("it is never closed");
-                for cap in [&self.up].into_iter().chain(&self.between_sites) {
+                let is_now =
+                    |(from_us, to_us)| self.clock.get().is_some_and(|it| (from_us..to_us).contains(&it.now_us()));
+                let slow_line = self.slow_line.as_ref().filter(|(_, span_us)| is_now(*span_us)).map(|(cap, _)| cap);
+                for cap in [&self.up].into_iter().chain(&self.between_sites).chain(slow_line) {
                     cap.pass(bytes).await;
                 }
                 if sender.send((Instant::now(), buffer.clone(), place)).is_err() || bytes == 0 {
@@ -132,7 +137,7 @@ mod tests {
     fn route(up: &Arc<Cap>, outages_us: Vec<(i64, i64)>) -> Route {
         let clock = Arc::new(OnceLock::from(Clock::starting_at(jiff::Timestamp::now().as_millisecond())));
         let (up, delay) = (up.clone(), Duration::from_millis(100));
-        Route { up, between_sites: None, delay, down: Cap::new(1_000), outages_us, clock }
+        Route { up, between_sites: None, slow_line: None, delay, down: Cap::new(1_000), outages_us, clock }
     }
 
     /// In virtual milliseconds.

@@ -64,8 +64,10 @@ async fn metrics(State(api): State<Api>, query: NoQuery) -> Answer<impl IntoResp
 }
 
 async fn health(State(api): State<Api>, _: NoQuery) -> Answer<Json<Value>> {
+    api.health.require_fit()?;
     api.runtime.require_running()?;
     api.health_checks.run(|runtime| Ok(runtime.replica().require_working_disk()?)).await?;
     api.runtime.replica().require_ready()?;
+    api.health.on_check_passed();
     Ok(Json(json!({ "ready": true })))
 }

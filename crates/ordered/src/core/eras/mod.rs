@@ -222,7 +222,8 @@ impl PlantCore {
         let is_sure = self.replica.is_ready() && self.replica.require_no_doubt().is_ok();
         let (task, errand) = self.with_era_facts(|facts| {
             let (own, report) = (&mut eras.turns.words.own, &eras.report);
-            (own.is_able, own.has_floor, own.left) = (places.is_some(), facts.floor.is_some(), report.left);
+            (own.is_able, own.has_floor, own.left) =
+                (places.is_some() && self.exchange.unfit().is_none(), facts.floor.is_some(), report.left);
             own.load = eras.load.class(facts.now_ms, facts.turn_ms);
             (own.must_leap, own.is_sure) = (report.must_leap, is_sure);
             own.held = number(report.covered.and_then(|(era, _)| era)).max(number(facts.floor));

@@ -18,6 +18,8 @@ use twinlaw_replica::{Code, Error};
 const COPY_MS_MAX: u64 = 30_000;
 /// The longest that it waits for a plant that is catching up after a start or a split, which may take that plant minutes.
 const STARTING_MS_MAX: u64 = 2_000;
+/// From when a hold came, the longest that its answer waits for plants that have fallen silent. The hold is in force meanwhile.
+const SILENT_MS_MAX: u64 = 1_200;
 /// How many plants are asked for a copy while no quorum is in reach.
 const STAND_INS: usize = 2;
 
@@ -185,7 +187,11 @@ impl PlantCore {
         self.note_late_keepers();
         self.choose_stand_ins();
         let possible = [self.possible_copies(|_| true), self.possible_copies(|plant| plant.ready)];
+        let is_cut_off = self.possible_copies(|plant| plant.responsive) < 2;
         self.settle_groups(|core, group| {
+            if is_cut_off {
+                core.answer_holds_without_silent_plants(group);
+            }
             let waited_ms = now_ms - group.since_ms;
             let (is_patient, timed_out) = (waited_ms < STARTING_MS_MAX, waited_ms >= COPY_MS_MAX);
             let possible = possible[usize::from(!is_patient)];
@@ -211,6 +217,24 @@ impl PlantCore {
                 }
             }
         });
+    }
+
+    /// A silent link is given up only after seconds, and whoever stops a part should not wait that long to hear of it.
+    fn answer_holds_without_silent_plants(&self, group: &mut Group) {
+        let (now_ms, keepers, tick) = (self.now.steady_ms, &self.plant.keepers, group.tick);
+        let is_due = |it: &Submitted| it.order.is_hold() && wanted(it) < 2 && now_ms >= it.since_ms + SILENT_MS_MAX;
+        if !group.orders.iter().any(|(submitted, _)| is_due(submitted)) {
+            return;
+        }
+        let is_heard = |id: &WriterId| keepers.reach.get(*id).is_some_and(|plant| plant.responsive);
+        let mut asked = keepers.stand_ins.iter().chain(&keepers.lists.now.keepers.plants);
+        if !keepers.stand_ins.iter().any(is_heard) || asked.any(|id| self.has(*id, tick)) {
+            let (holders, sites) = (self.holders(tick), self.sites_with(tick));
+            let copies = counted(if holders.quorate { holders.copies } else { 1 }, sites);
+            let is_done =
+                |it: &Submitted| is_due(it) && self.has_sites(it, sites) && copies.lack_for(&it.order).is_none();
+            group.orders.extract_if(.., |(submitted, _)| is_done(submitted)).for_each(|order| finish(order, copies));
+        }
     }
 
     fn note_late_keepers(&mut self) {

@@ -86,7 +86,12 @@ impl Keepers {
             let cost = |id: &WriterId| {
                 let plant = self.reach.get(*id).filter(|it| it.responsive && it.can_write);
                 plant.map(|it| {
-                    (self.late.contains(id), !it.ready || it.lagging, it.busy, it.answer_ms().unwrap_or(u64::MAX))
+                    (
+                        self.late.contains(id) || it.unfit.is_some(),
+                        !it.ready || it.lagging,
+                        it.busy,
+                        it.answer_ms().unwrap_or(u64::MAX),
+                    )
                 })
             };
             keepers.sort_by_key(|id| (cost(id).is_none(), cost(id)));

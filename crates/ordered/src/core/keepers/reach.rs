@@ -3,7 +3,7 @@
 //! Looking at every link costs in proportion to the fleet, so it is done a few times a second and not for each message.
 
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_exchange::{PlantLink, PlantStart};
+use twinlaw_exchange::{PlantLink, PlantStart, Unfit};
 use twinlaw_history::WriterId;
 
 /// A link that breaks is often back at once, so its plant stays in reach this long.
@@ -20,12 +20,13 @@ pub(super) struct Neighbour {
     /// It is linked, and has spoken lately.
     pub responsive: bool,
     pub ready: bool,
+    pub unfit: Option<Unfit>,
     pub busy: bool,
     pub commit_ms: u64,
     pub is_hub: bool,
     pub lagging: bool,
     pub vouches: bool,
-    /// It has not said that it cannot take a tick, or it has said since that it has one.
+    /// It is not stalled, and has not said that it cannot take a tick, or has said since that it has one.
     pub can_write: bool,
     /// `--keeper` allows it.
     pub may_keep: bool,
@@ -42,7 +43,7 @@ impl Neighbour {
 
     /// Whether it could be a keeper now.
     pub fn is_able(&self) -> bool {
-        self.responsive && self.vouches && self.may_keep && self.can_write
+        self.responsive && self.vouches && self.may_keep && self.can_write && self.unfit.is_none()
     }
 }
 
@@ -87,6 +88,7 @@ impl Reach {
                     is_hub: link.is_hub,
                     lagging,
                     ready,
+                    unfit: link.unfit,
                     vouches,
                     can_write,
                     may_keep,
@@ -126,7 +128,8 @@ impl Reach {
         let rank = |it: &Neighbour| (it.can_write, it.responsive, it.vouches, it.ready);
         self.plants.clear();
         for (start, seen) in &self.starts {
-            let seen = Neighbour { can_write: !self.failed.contains(start), ..*seen };
+            let can_write = !self.failed.contains(start) && seen.unfit != Some(Unfit::Stalled);
+            let seen = Neighbour { can_write, ..*seen };
             let best = self.plants.entry(seen.id).or_insert(seen);
             if rank(&seen) > rank(best) {
                 *best = seen;

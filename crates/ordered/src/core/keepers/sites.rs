@@ -221,7 +221,12 @@ impl PlantCore {
         let is_spared = |it: &Neighbour| if it.lagging { !it.is_hub } else { it.busy || (it.is_hub && is_on_a_beat) };
         let cost = |it: &&Neighbour| {
             let distance = it.answer_ms().map_or(u64::MAX, |ms| (ms - nearest_ms) / ALIKE_MS);
-            (!map.is_named(it.id), it.lagging || keepers.late.contains(&it.id), distance, is_spared(it))
+            (
+                !map.is_named(it.id),
+                it.lagging || it.unfit.is_some() || keepers.late.contains(&it.id),
+                distance,
+                is_spared(it),
+            )
         };
         able.sort_by_key(cost);
         // Mates take the best in turn. Most plants then keep for the one that keeps for them, over one link.
