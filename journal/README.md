@@ -83,6 +83,8 @@ For a first look, read these in order:
 - [The wait for a tick follows the fleet's rate of ticks](tempo.md)
 - [What an order costs at the largest plant](order-cost.md)
 - [A second try at a cheaper order](cheaper-orders.md)
+- [Orders with less waste](orders-with-less-waste.md)
+- [Streams of orders](streams-of-orders.md)
 - [Where a receipt waits](where-a-receipt-waits.md)
 - [The waits on an order's way](waits-of-an-order.md)
 - [An idle node rests](resting.md)

@@ -65,14 +65,14 @@ def test_both_programs_agree_on_any_mixture_of_readings(twinlaw: Twinlaw, seed: 
 def test_loads_with_one_local_name_are_copies_from_laws_6_on(twinlaw: Twinlaw, seed: int) -> None:
     random, sketch = Random(seed), Sketch(laws=6)
     names: dict[int, list[int]] = {}
-    for _ in range(random.randint(2, 7)):
+    for number in range(random.randint(2, 7)):
         call, name = random.randrange(4), random.randrange(3)
         nonce = bytes([call] * 8)
         seen = [nonce * 2 + bytes(11) + b"\x01" + bytes(4)]
         seen += [bytes([244] * 25) + name.to_bytes(7, "big")] * (name > 0)
         sheet = [
             record(0, call * HOUR, None, "C1", None, "G", None, 1),
-            record(1, 0, None, "a", "b"),
+            record(1, 0, f"loader {number}", "a", "b"),
         ]
         sketch.write(
             sketch.tablet, "A", sheet, random.choice([None, ()]), schema=5, seen=seen, nonce=nonce

@@ -59,7 +59,7 @@ fn every_receipt_is_true_and_most_parts_are_released() {
 #[test]
 fn the_history_depends_on_the_seed_and_not_on_the_threads() {
     let tips = Stored::new("--parts 800", 1).tips();
-    assert_eq!(tips.len(), 4 + 20);
+    assert_eq!(tips.len(), 1 + 4 + 20, "the root, the plants and the tablets");
     assert_eq!(tips, Stored::new("--parts 800", 3).tips());
     assert_ne!(tips, Stored::new("--parts 800 --seed 2", 1).tips());
 }

@@ -98,12 +98,13 @@ fn bytes_to_a_slow_site(canvass_ms: u64) -> u64 {
     sent_bytes(&world) - bytes_before
 }
 
+/// An open bug: canvasses add 31% here.
 #[test]
-#[ignore = "an open bug: canvasses add 31% here"]
+#[should_panic(expected = "canvasses add a quarter or more")]
 fn canvasses_add_little_to_the_load_on_a_slow_sites_line() {
     let [with, without] = [Tuning::default().canvass_ms, FAULT_MS].map(bytes_to_a_slow_site);
     println!("{with} bytes, and {without} without canvasses");
-    assert!(4 * with < 5 * without);
+    assert!(4 * with < 5 * without, "canvasses add a quarter or more");
 }
 
 fn keeps_for(world: &mut World, keeper: NodeId, plant: NodeId) -> bool {
