@@ -6,6 +6,9 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use twinlaw_history::Hash;
 
+/// About so many bytes of copies are read at once.
+const READ_BYTES_MAX: usize = 40 << 20;
+
 /// How closely a copy is looked at.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Depth {
@@ -67,26 +70,46 @@ impl Archive {
         Ok(())
     }
 
-    /// As [`Archive::secure`]. With a `source`, these places are getting the era for the first time, so a copy does not count as mended.
-    pub(crate) fn secure_from(&self, source: Option<&Archive>, manifest: &Manifest, depth: Depth) -> Result<Secured> {
-        let mut secured = Secured::default();
-        let sized = Vec::from_iter(manifest.objects().filter(|_| depth == Depth::Size));
-        let mut touches = Vec::from_iter(self.places.iter().map(|place| place.touch_each(&sized).into_iter()));
-        for (object, _) in manifest.objects() {
+    /// For each object, whether each place has it durably.
+    fn look_at(&self, objects: &[(Hash, u64)], depth: Depth) -> Result<Vec<Vec<Result<()>>>> {
+        let (places, mut all) = (self.places.len(), Vec::new());
+        let largest_bytes = objects.iter().map(|(_, size_bytes)| *size_bytes as usize).max().unwrap_or(0);
+        let read_bytes = if depth == Depth::Bytes { largest_bytes * places } else { 0 };
+        for some in objects.chunks((READ_BYTES_MAX / read_bytes.max(1)).max(1)) {
             self.require_wanted()?;
-            let mut sound = None;
-            let looks = Vec::from_iter(self.places.iter().zip(&mut touches).map(|(place, touches)| {
-                match touches.next() {
-                    Some(touched) => touched?,
-                    None => sound = Some(place.get(object)?),
+            let sized = if depth == Depth::Size { some } else { &[] };
+            let touches =
+                self.at_once(if sized.is_empty() { 0 } else { places }, |at| self.places[at].touch_each(sized));
+            let looks = self.at_once(some.len() * places, |index| {
+                let (place, (object, _)) = (&self.places[index % places], some[index / places]);
+                match touches.get(index % places) {
+                    Some(touches) if touches[index / places].is_err() => return Ok(()),
+                    Some(_) => {}
+                    None => drop(place.get(object)?),
                 }
                 // A write that failed half way reads back too.
                 place.settle(&name_of(object))
-            }));
+            });
+            let (mut looks, mut touches) = (looks.into_iter(), Vec::from_iter(touches.into_iter().map(Vec::into_iter)));
+            let mut next = |at: usize| {
+                let touched = touches.get_mut(at).and_then(Iterator::next).unwrap_or(Ok(()));
+                touched.and(looks.next().expect("each place has had a look"))
+            };
+            all.extend(some.iter().map(|_| Vec::from_iter((0..places).map(&mut next))));
+        }
+        Ok(all)
+    }
+
+    /// As [`Archive::secure`]. With a `source`, these places are getting the era for the first time, so a copy does not count as mended.
+    pub(crate) fn secure_from(&self, source: Option<&Archive>, manifest: &Manifest, depth: Depth) -> Result<Secured> {
+        let mut secured = Secured::default();
+        let objects = Vec::from_iter(manifest.objects());
+        for ((object, _), looks) in objects.iter().copied().zip(self.look_at(&objects, depth)?) {
+            self.require_wanted()?;
             if looks.iter().all(Result::is_ok) {
                 continue;
             }
-            let bytes = match sound.map_or_else(|| source.unwrap_or(self).get(object), Ok) {
+            let bytes = match source.unwrap_or(self).get(object) {
                 Err(error) if self.accepts_loss && error.is_bad_copy() => {
                     self.copy_remains(object)?;
                     secured.lost.push(object);

@@ -24,18 +24,29 @@ impl Archive {
     ) -> Vec<Result<u32>> {
         let fleet = line.tip().fleet();
         // Each step is taken in all places before the next, so that they differ for as short a time as can be.
-        let filled = places.iter().map(|(index, record)| self.fill(*index, record, line, eras_max));
-        let filled = Vec::from_iter(filled.map(|reached| Ok(reached?.unwrap_or_else(|| certificate.clone()))));
-        let filed = Vec::from_iter(places.iter().zip(filled).map(|((index, record), reached): (_, Result<_>)| {
-            let reached = reached?;
-            self.survey_again(*index, record, reached.era, fleet)?;
-            Ok((self.file(*index, &reached, fleet)?, reached))
-        }));
-        let announced = places.iter().zip(filed).map(|((index, record), filed): (_, Result<_>)| {
-            let (rival, reached) = filed?;
-            self.announce(*index, record, (&reached, line), rival).map(|()| reached.era.number)
+        let filled = self.in_each(places, places.iter().map(|_| Ok(())), |index, record, ()| {
+            Ok(self.fill(index, record, line, eras_max)?.unwrap_or_else(|| certificate.clone()))
         });
-        announced.collect()
+        let filed = self.in_each(places, filled, |index, record, reached| {
+            self.survey_again(index, record, reached.era, fleet)?;
+            Ok((self.file(index, reached, fleet)?, reached.clone()))
+        });
+        self.in_each(places, filed, |index, record, (rival, reached)| {
+            self.announce(index, record, (reached, line), rival.clone()).map(|()| reached.era.number)
+        })
+    }
+
+    /// Takes one step at once in each of the places where the step `before` has not failed.
+    fn in_each<B: Sync, T: Send>(
+        &self,
+        places: &[(usize, &Record)],
+        before: impl IntoIterator<Item = Result<B>>,
+        step: impl Fn(usize, &Record, &B) -> Result<T> + Sync,
+    ) -> Vec<Result<T>> {
+        let before = Vec::from_iter(before);
+        let after =
+            self.at_once(places.len(), |at| before[at].as_ref().map(|it| step(places[at].0, places[at].1, it)).ok());
+        before.into_iter().zip(after).map(|(before, after)| before.and_then(|_| after.expect("it was taken"))).collect()
     }
 
     /// Fails if the place has been swapped, or put back to a backup, since it had that record and was given this era.

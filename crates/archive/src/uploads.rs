@@ -66,6 +66,15 @@ impl Archive {
         Ok(object)
     }
 
+    fn takes_calls_at_once(&self) -> bool {
+        self.places.iter().all(|watched| watched.place.takes_calls_at_once())
+    }
+
+    /// Does `work` for each index below `count`, all at once if the places allow that. The results are in the order of their indexes.
+    pub fn at_once<T: Send>(&self, count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+        if self.takes_calls_at_once() { at_once(count, work) } else { (0..count).map(work).collect() }
+    }
+
     fn put_all(&self, objects: &[(Hash, Bytes)]) -> Result<()> {
         let put = |(object, bytes): &(Hash, Bytes), place: &Watched| {
             self.require_wanted()?;
@@ -73,7 +82,7 @@ impl Archive {
             kept.or_else(|_| place.put(*object, bytes))
         };
         let places = self.places.len();
-        if !self.places.iter().all(|watched| watched.place.takes_calls_at_once()) {
+        if !self.takes_calls_at_once() {
             return (objects.iter())
                 .try_for_each(|it| self.require_enough(self.places.iter().map(|place| put(it, place))).map(drop));
         }
@@ -92,9 +101,9 @@ fn at_once<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
     };
     let mut results = std::thread::scope(|scope| {
         // If no further thread can be had, this one does more.
-        let spawn = |_| std::thread::Builder::new().name("era-upload".into()).spawn_scoped(scope, take_turns).ok();
+        let spawn = |_| std::thread::Builder::new().name("era-request".into()).spawn_scoped(scope, take_turns).ok();
         let (helpers, mut results) = (Vec::from_iter((1..count.min(AT_ONCE_MAX)).map_while(spawn)), take_turns());
-        results.extend(helpers.into_iter().flat_map(|helper| helper.join().expect("putting does not panic")));
+        results.extend(helpers.into_iter().flat_map(|helper| helper.join().expect("a request does not panic")));
         results
     });
     results.sort_unstable_by_key(|(index, _)| *index);

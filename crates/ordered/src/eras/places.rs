@@ -260,12 +260,13 @@ impl Plant {
         let is_restored = self.is_restored() && has_history;
         let may_have_been_archive =
             !known.is_empty() || self.provenance() == Provenance::Lost || is_restored || floor > 0;
-        let survey = |(index, name): (usize, String)| {
+        let names = Vec::from_iter(archive.places().map(ToString::to_string));
+        let survey = |index: usize| {
             let record = archive.survey(index, fleet, search).map_err(|error| error.to_string());
             let lag = record.as_ref().ok().and_then(|it| lag(it.eras(), floor));
-            Surveyed { name, record, may_have_been_archive, lag }
+            Surveyed { name: names[index].clone(), record, may_have_been_archive, lag }
         };
-        let mut places = Places(archive.places().map(ToString::to_string).enumerate().map(survey).collect());
+        let mut places = Places(archive.at_once(names.len(), survey));
         let may_name = is_founding && places.records().all(|it| it.latest().is_none() && it.damaged.is_empty());
         let fresh = |index: usize| Hash(Domain::Key.hash(&(self.identity().id(), (seed, index as u64)).to_cbor()));
         for (index, place) in places.0.iter_mut().enumerate() {
