@@ -70,8 +70,8 @@ impl Lanes {
         Home::Plain([0, 1].map(|which| starts[which]..self.records[which].len()))
     }
 
-    /// Runs come in the archive's order. `indexing` need know no plan.
-    pub fn add(&mut self, at: ItemAt, run: &Run, home: Home, indexing: Indexing<'_>) {
+    /// Runs come in the archive's order. `indexing` need know no plan. True if the run was seen to have only measurements.
+    pub fn add(&mut self, at: ItemAt, run: &Run, home: Home, indexing: Indexing<'_>) -> bool {
         let lane = self.numbers.get(run.part()).copied().unwrap_or_else(|| {
             let lane = self.numbers.len() as u32;
             self.other_bytes += run.part().len() + 64;
@@ -81,12 +81,13 @@ impl Lanes {
         });
         let writer = self.writers.entry(run.writer()).or_insert_with_key(|writer| TermKind::Writer.term(writer.0));
         self.terms.push((*writer, lane));
-        if run.summary().plans.is_empty() {
-            self.add_terms(lane, run.entry_bytes(), indexing);
+        let are_measurements = if run.summary().plans.is_empty() {
+            self.add_terms(lane, run.entry_bytes(), indexing)
         } else {
             self.other_bytes += run.entry_bytes().len();
             self.citing.push((lane, run.entry_bytes().into()));
-        }
+            false
+        };
         if let Home::Compact(run) = &home {
             self.other_bytes += run.size_bytes();
         }
@@ -95,6 +96,7 @@ impl Lanes {
         self.plans.extend_from_slice(&run.summary().plans);
         let (parents, plans) = (parents..self.parents.len(), plans..self.plans.len());
         self.entries.push(Entry { lane, at, first_height: run.first_height(), last: run.last(), parents, plans, home });
+        are_measurements
     }
 
     /// Gives a term to the lane of the last run.
@@ -102,10 +104,11 @@ impl Lanes {
         self.terms.extend(self.entries.last().map(|entry| (term, entry.lane)));
     }
 
-    fn add_terms(&mut self, lane: u32, entries: &[u8], indexing: Indexing<'_>) {
+    fn add_terms(&mut self, lane: u32, entries: &[u8], indexing: Indexing<'_>) -> bool {
         let mut names = HashSet::default();
-        note_terms(entries, indexing, &mut names);
+        let are_measurements = note_terms(entries, indexing, &mut names);
         self.terms.extend(names.into_iter().map(|(kind, name)| (kind.term(name), lane)));
+        are_measurements
     }
 
     pub fn cited_plans(&self) -> BTreeSet<PlanId> {

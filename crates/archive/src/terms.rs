@@ -85,8 +85,9 @@ impl TermKind {
     }
 }
 
-/// Adds all but the writer of a run, whose entries were checked when it was admitted.
-pub fn note_terms<'a>(entries: &'a [u8], indexing: Indexing<'_>, names: &mut HashSet<TermName<'a>>) {
+/// Adds all but the writer of a run, whose entries were checked when it was admitted. It says whether each is a measurement.
+pub fn note_terms<'a>(entries: &'a [u8], indexing: Indexing<'_>, names: &mut HashSet<TermName<'a>>) -> bool {
+    let mut are_measurements = true;
     let (mut r, mut stated, mut last_gauge) = (Reader::new(entries), Stated::default(), None);
     let decode = |r: &mut Reader<'a>| Entry::decode(r).expect("history holds checked entries");
     while !r.is_done() {
@@ -101,6 +102,7 @@ pub fn note_terms<'a>(entries: &'a [u8], indexing: Indexing<'_>, names: &mut Has
             stated.add(measure.fields);
             continue;
         }
+        are_measurements = false;
         match decode(&mut r) {
             Entry::Patch(patch) => {
                 if let Body::Tag { tag } = patch.body {
@@ -112,17 +114,19 @@ pub fn note_terms<'a>(entries: &'a [u8], indexing: Indexing<'_>, names: &mut Has
                 stated.add(patch.fields);
             }
             Entry::Submission(order) => {
-                return note_order(
+                note_order(
                     &order,
                     || matches!(decode(&mut r), Entry::Receipt(it) if it.rejection.is_none()),
                     indexing,
                     names,
                 );
+                return false;
             }
             _ => break,
         }
     }
     stated.note(indexing, names);
+    are_measurements
 }
 
 fn note_order(

@@ -181,8 +181,9 @@ impl<'a> EraWriter<'a> {
                     }
                 };
                 let is_exact = matches!(self.plan_terms, PlanTerms::Exact);
-                self.lanes.add(at, run, home, if is_exact { Indexing::Exact } else { Indexing::Plain(&|_| None) });
-                if self.format >= Format::Third && may_strike(run.entry_bytes()) {
+                let indexing = if is_exact { Indexing::Exact } else { Indexing::Plain(&|_| None) };
+                let are_measurements = self.lanes.add(at, run, home, indexing);
+                if self.format >= Format::Third && !are_measurements && may_strike(run.entry_bytes()) {
                     self.lanes.add_term(TermKind::Strike.term(""));
                 }
             }

@@ -30,7 +30,7 @@ impl Node {
             } else {
                 node.children.push(BlockRef::from_cbor(value)?);
             }
-            node.rows.push([start, key_end, node.bytes.len()].map(|offset| offset as u32));
+            node.rows.push([start as u32, key_end as u32, node.bytes.len() as u32]);
         }
         node.bytes.shrink_to_fit();
         node.rows.shrink_to_fit();
@@ -42,9 +42,10 @@ impl Node {
         self.bytes.len() + size_of_val(&self.rows[..]) + size_of_val(&self.children[..])
     }
 
+    #[inline]
     pub fn row(&self, index: usize) -> Option<(&[u8], &[u8])> {
-        let [start, key_end, end] = self.rows.get(index)?.map(|offset| offset as usize);
-        Some((&self.bytes[start..key_end], &self.bytes[key_end..end]))
+        let [start, key_end, end] = *self.rows.get(index)?;
+        Some(self.bytes[start as usize..end as usize].split_at((key_end - start) as usize))
     }
 
     /// The index of the first row whose key is not below this one.
