@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use twinlaw_history::Hash;
 
 /// A writer is up to two eras ahead of the attested one.
@@ -25,6 +25,7 @@ pub struct Archive {
     /// See [`Archive::accepting_loss`].
     pub(crate) accepts_loss: bool,
     is_called_off: Arc<AtomicBool>,
+    steps: Arc<AtomicU64>,
     recent: Arc<Mutex<Vec<Manifest>>>,
     pub(crate) uploads: Option<Arc<Mutex<Uploads>>>,
 }
@@ -37,6 +38,7 @@ impl Archive {
             places: Watched::all(places),
             accepts_loss: false,
             is_called_off: Arc::default(),
+            steps: Arc::default(),
             recent: Arc::default(),
             uploads: None,
         }
@@ -58,7 +60,12 @@ impl Archive {
 
     /// The same archive, whose every call fails once this flag is set.
     pub fn until(&self, is_called_off: Arc<AtomicBool>) -> Archive {
-        Archive { is_called_off, ..self.clone() }
+        Archive { is_called_off, steps: Arc::default(), ..self.clone() }
+    }
+
+    /// How often the work that was begun with [`Archive::until`] has asked whether it is wanted. It asks before each step.
+    pub fn steps(&self) -> u64 {
+        self.steps.load(Relaxed)
     }
 
     /// The same archive. If it `accepts_loss`, an object of which no place has a sound copy keeps no place from getting its era.
@@ -68,6 +75,7 @@ impl Archive {
 
     /// Fails once [that](Archive::until) has happened.
     pub fn require_wanted(&self) -> Result<()> {
+        self.steps.fetch_add(1, Relaxed);
         if self.is_called_off.load(Relaxed) { Err(Error::CalledOff) } else { Ok(()) }
     }
 

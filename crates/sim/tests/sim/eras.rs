@@ -380,6 +380,26 @@ fn a_busy_plant_leaves_eras_to_the_others() {
 }
 
 #[test]
+fn each_era_is_written_once_although_loads_change() {
+    let (mut world, plants) = fleet_with::<5>(&[0, 1], 1 << 20);
+    for plant in plants {
+        world.restart(plant);
+        world.run_for(3_600);
+    }
+    plants.into_iter().for_each(|plant| world.slow_down(plant, 700));
+    for index in 0..6_000 {
+        // They are all busy for 8 s, and then all idle.
+        drop(world.begin_order(plants[index % 5], &hold(&format!("A-{index}"))));
+        world.run_for(if index % 2_000 == 1_999 { 20_000 } else { 4 });
+    }
+    world.run_for(60_000);
+    let manifests =
+        world.places()[0].objects().into_iter().filter(|(name, it)| name.starts_with("objects/") && it[0] == b'm');
+    let (written, attested) = (manifests.count() as u32, archive(&mut world, plants[0]).era);
+    assert!(written == attested && attested >= 4, "{written} were written, and {attested} attested");
+}
+
+#[test]
 fn a_plant_starts_without_either_file_of_its_floor() {
     let (mut world, [plant]) = fleet();
     work(&mut world, plant, "A", 30);

@@ -116,12 +116,17 @@ fn a_search_that_outlasts_its_census_counts_for_the_next() {
     let (mut world, [kept, ..], _) = with_a_lost_side();
     swell(&world, 60_000);
     world.slow_down(kept, 3_000);
+    let reads = |world: &World| world.places().iter().map(|place| place.reads()).sum::<u64>();
     assert!(refusal(&mut world, kept).is_some());
     while archive(&mut world, kept).lacks.is_some() {
         assert!(world.now_ms() < 900_000);
         run_for(&mut world, 1_000);
     }
+    // At such a slow plant, two rounds with no search may outlast a census too. So the reads show that no search is made.
+    world.slow_down(kept, 0);
+    let before = reads(&world);
     assert_eq!(refusal(&mut world, kept), None);
+    assert!(before > 60_000 && reads(&world) - before < 4_000, "{before} reads, and then {}", reads(&world));
     assert_held(&world, &[kept], "B-0");
 }
 

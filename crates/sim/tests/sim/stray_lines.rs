@@ -1,6 +1,6 @@
 //! Lines of eras that no certificate leads to.
 
-use crate::eras::{await_ready, fleet, run_for, work};
+use crate::eras::{archive, await_ready, fleet, fleet_with, run_for, work};
 use crate::split_fleet::hold;
 use std::io::Cursor;
 use twinlaw_archive::{Manifest, Place};
@@ -175,4 +175,48 @@ fn eras_that_go_on_from_the_last_certificate_are_no_fork() {
     assert_eq!((stray.tip, stray.is_fork), ((&latest).into(), false));
     let needs = |part: &str| open(&world).is_needed_for(stray, &[part]).unwrap();
     assert!(!needs("A-0") && (10..20).any(|index| needs(&format!("A-{index}"))));
+}
+
+#[test]
+fn a_fork_is_covered_by_a_later_line_that_has_its_history() {
+    let (mut world, plants) = split_and_dead();
+    let before = open(&world).latest().era();
+    world.heal();
+    plants.iter().for_each(|plant| world.start(*plant).unwrap());
+    run_for(&mut world, 60_000);
+    work(&mut world, plants[0], "D", 10);
+    plants.iter().for_each(|plant| world.kill(*plant));
+    remove(&world, |name| name.starts_with("lines/") || name == "eras/latest");
+    remove_certificates_after(&world, before);
+    let strays = open(&world).stray_lines(&|_, _, _| {}).unwrap();
+    assert!(strays.iter().any(|it| it.is_fork) && strays.iter().all(|it| it.is_covered == it.is_fork));
+}
+
+#[test]
+fn a_fleet_that_goes_quiet_still_archives_all_that_a_losing_era_had() {
+    let has_fork = |world: &World| open(world).stray_lines(&|_, _, _| {}).unwrap().iter().any(|it| it.is_fork);
+    let has_written_a_rival = |cut: usize| {
+        let (mut world, plants) = fleet_with::<4>(&[0, 1], 1 << 20);
+        let (era_bytes, other, mut index) = (16 << 10, plants[(cut + 1) % 4], 0);
+        let mut fill = |world: &mut World, plant: NodeId, until_bytes: u64| {
+            while archive(world, plant).unarchived_bytes < until_bytes {
+                index += 1;
+                drop(world.begin_order(plant, &hold(&format!("A-{index}"))));
+                world.run_for(30);
+            }
+        };
+        for until_bytes in [era_bytes, era_bytes * 7 / 8] {
+            fill(&mut world, other, until_bytes);
+            world.run_for(10_000);
+        }
+        world.isolate(&[plants[cut]]);
+        [plants[cut], other].into_iter().for_each(|plant| fill(&mut world, plant, era_bytes));
+        world.run_for(40_000);
+        let had_fork = has_fork(&world);
+        world.heal();
+        world.run_for(60_000);
+        assert!(!has_fork(&world));
+        had_fork
+    };
+    assert_eq!((0..4).filter(|cut| has_written_a_rival(*cut)).count(), 1);
 }

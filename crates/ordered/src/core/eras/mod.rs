@@ -6,6 +6,7 @@
 //! | `rule` | whose word is enough |
 //! | `turns` | which era is attested, and who makes the next |
 //! | `load` | how busy this plant is |
+//! | `progress` | when it shows that it is slow, and not stuck |
 //! | `drops` | the steps of a drop, and who reads an era back |
 //! | `leaps` | whose turn it is to leap |
 //! | `merges` | when this plant reads history from the archive that no plant will bring |
@@ -22,6 +23,7 @@ mod leaps;
 mod load;
 mod losses;
 mod merges;
+mod progress;
 mod revoking;
 mod rule;
 mod start;
@@ -48,6 +50,8 @@ use words::Word;
 
 /// A starting plant fetches up to this many of the largest eras from its peers, which takes seconds.
 const FETCHED_ERAS_MAX: u64 = 2;
+/// One era is attested while one is written and one gathers. With more log in none, eras are falling behind, and rank with ticks.
+const PIPELINE_ERAS: u64 = 3;
 
 /// Calls a job's work on the archive off when it is dropped.
 #[derive(Default)]
@@ -66,6 +70,7 @@ pub(super) struct Eras {
     leaps: leaps::Leaps,
     load: load::Load,
     merges: merges::Merges,
+    progress: progress::Progress,
     searches: losses::Searches,
     /// What the other plants have been told.
     said: Option<Word>,
@@ -111,6 +116,7 @@ impl Eras {
             leaps: Default::default(),
             load: Default::default(),
             merges: Default::default(),
+            progress: Default::default(),
             searches: losses::Searches::new(replica),
             said: None,
             due_ms: now_ms,
@@ -171,7 +177,7 @@ impl PlantCore {
         let Ok(word) = Word::from_cbor(word) else { return };
         self.hearsay.hear(plant, &word);
         if self.eras.is_some() {
-            self.stirred_eras().turns.words.hear(fleet, plant, word);
+            self.stirred_eras().turns.hear(fleet, plant, word);
         }
     }
 
@@ -230,7 +236,7 @@ impl PlantCore {
             // One pack that no era has keeps all of the log after it, however little is new at the writer.
             let (config, unarchived_bytes) = (&self.config.archiving, report.unarchived_bytes(facts.position));
             let twins_end = report.twin.and_then(|twin| self.end_of_stretch(twin));
-            let is_in_the_way = twins_end > report.covered.map(|(_, covered)| covered);
+            let is_in_the_way = twins_end.max(eras.turns.rival_end) > report.covered.map(|(_, covered)| covered);
             own.era_bytes =
                 if unarchived_bytes < config.late_bytes() && !is_in_the_way { config.era_bytes() } else { 0 };
             if self.judges_eras() {
@@ -280,11 +286,14 @@ impl PlantCore {
     }
 
     fn say_word(&mut self) {
-        let awaits_archive = self.awaits_archive();
+        let (awaits_archive, floor) = (self.awaits_archive(), self.floor_era());
         let Some(eras) = &mut self.eras else { return };
         eras.turns.words.own.awaits_archive = awaits_archive;
         if eras.said.as_ref() != Some(&eras.turns.words.own) {
             self.exchange.say_of_eras(eras.said.insert(eras.turns.words.own.clone()).to_cbor().into());
+        }
+        if eras.progress.take_sign(eras.turns.base(floor), self.now.steady_ms, self.config.tuning.era_turn_ms) {
+            self.exchange.say_of_eras(eras.turns.words.own.to_cbor().into());
         }
     }
 
@@ -353,9 +362,11 @@ impl PlantCore {
     fn make_era(&mut self, eras: &mut Eras, task: Task, places: &Archive) {
         let archive = places.until(eras.making.insert((task, Leash::default())).1.0.clone());
         eras.making_since_ms = self.now.steady_ms;
+        eras.progress.begin(task, archive.clone(), self.now.steady_ms);
         // A job keeps its class to its end. On full cores, spare time alone would hold up every plant's drops for many seconds.
         let unarchived_bytes = eras.report.unarchived_bytes(self.replica.store().snapshot().position());
-        let is_late = unarchived_bytes >= self.config.archiving.late_bytes() || self.class_for(eras) == Class::Fetch;
+        let is_late = unarchived_bytes >= PIPELINE_ERAS * self.config.archiving.era_bytes()
+            || self.class_for(eras) == Class::Fetch;
         let class = if is_late { Class::Fetch } else { Class::LateEra };
         match task {
             Task::Write { base, left, is_due } => {
@@ -366,10 +377,15 @@ impl PlantCore {
                     class,
                     move |replica| replica.write_era(&archive, writing),
                     move |core, written| {
-                        let floor = core.floor_era();
+                        let (floor, end) = (core.floor_era(), core.replica.store().snapshot().position());
                         let turns = &mut core.stirred_eras().turns;
-                        let written = written.map(|written| written.filter(|_| turns.needs(task, floor)));
-                        written.iter().flatten().for_each(|written| turns.on_written(*written, left));
+                        let is_needed = turns.needs(task, floor);
+                        match written {
+                            Ok(None) => {}
+                            Ok(Some(written)) if is_needed => turns.on_written(written, left),
+                            _ => turns.on_unfinished(end),
+                        }
+                        let written = written.map(|written| written.filter(|_| is_needed));
                         core.on_era_made(task, written.map(|it| it.map_or(Attested::Not, |it| Attested::Same(it.era))));
                     },
                 );
@@ -391,8 +407,9 @@ impl PlantCore {
 
     fn on_era_made(&mut self, task: Task, outcome: Result<Attested>) {
         let (now_ms, tuning, replica) = (self.now.steady_ms, self.config.tuning, self.replica.clone());
-        let eras = self.stirred_eras();
+        let (floor, eras) = (self.floor_era(), self.stirred_eras());
         let is_called_off = eras.making.take().is_some_and(|(_, leash)| leash.0.load(Relaxed));
+        eras.progress.end(matches!(outcome, Ok(Attested::Same(_))), eras.turns.base(floor), now_ms);
         let (problem, rest_ms) = match outcome {
             // This plant has told the others of a rival since, and they count on its signing no other.
             Ok(Attested::Same(_)) if is_called_off && matches!(task, Task::Attest(_)) => (None, tuning.era_look_ms),
@@ -434,7 +451,9 @@ impl PlantCore {
             problem: eras.drops.problem.clone(),
         };
         let tend = move |replica: &Plant| (tender.tend(replica, &archive, &errand, dropping), tender);
-        self.job(self.class_for(eras), tend, |core, (planned, tender)| core.on_tended(tender, planned));
+        // Certificates and drops wait for rounds, which take little processor time.
+        let class = if self.class_for(eras) == Class::Fetch { Class::Fetch } else { Class::LateEra };
+        self.job(class, tend, |core, (planned, tender)| core.on_tended(tender, planned));
     }
 
     /// None while the log's stretch with this position is open.

@@ -1,15 +1,17 @@
 //! Which era is attested, and when this plant writes or attests one. Nothing here has a clock, a link or an archive.
 //!
-//! No step needs plants to agree. The plant that wrote the latest era writes the next, and those that attested it attest
-//! the next, unless others are far less busy. Each other waits its turn for as long as eras keep coming, so it takes over
-//! from one that is dead or slow.
+//! No step needs plants to agree, but two writers waste their cores. So a plant *claims* the writing as it begins, and is then
+//! first whatever the loads do. It gives the claim up between two eras if another plant is far less busy, and at once if it fails
+//! or another takes over. Each other plant waits its turn for as long as eras or signs of progress keep coming, so it takes over
+//! only from one that is dead or stuck. The plants that attested an era attest the next, unless others are far less busy.
 
 use super::rule::{Fleet, Named};
 use super::words::{SIGNED_MAX, Word, Words};
 use crate::eras::Written;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_archive::{Attestation, Certificate, EraId, SIGNATURES_MAX};
-use twinlaw_history::{Hash, WriterId};
+use twinlaw_exchange::PlantStart;
+use twinlaw_history::{FleetId, Hash, WriterId};
 use twinlaw_store::LogPosition;
 
 /// A writer is at most this many eras ahead of the attested one.
@@ -22,9 +24,9 @@ pub(super) struct Facts<'a> {
     pub me: Named<'a>,
     pub fleet: Fleet<'a>,
     /// The other plants that are ready, and answer.
-    pub in_reach: Vec<(twinlaw_exchange::PlantStart, &'a str)>,
+    pub in_reach: Vec<(PlantStart, &'a str)>,
     /// Those that answer, and are not ready.
-    pub starting: Vec<(twinlaw_exchange::PlantStart, &'a str)>,
+    pub starting: Vec<(PlantStart, &'a str)>,
     pub is_gone: &'a dyn Fn(WriterId) -> bool,
     pub floor: Option<EraId>,
     pub position: LogPosition,
@@ -49,6 +51,8 @@ pub(super) enum Task {
 struct Open {
     since_ms: u64,
     rests_until_ms: u64,
+    /// Each plant's, at `since_ms`. A later change must not set further attesters to work.
+    loads: BTreeMap<WriterId, u32>,
 }
 
 #[derive(Default)]
@@ -61,8 +65,22 @@ pub(super) struct Turns {
     written: Vec<(Written, Option<Hash>)>,
     /// The attested era, if this plant wrote it.
     own_attested: Option<Written>,
-    /// Since when an era has been due, and no plant was seen to write one.
+    /// Since when an era has been due, and no plant was seen to work on one.
     neglected_ms: Option<u64>,
+    /// When this plant last began to claim the writing.
+    claimed_ms: u64,
+    /// The least of the plants whose claims are new since the last count.
+    challenger: Option<WriterId>,
+    /// It has given way to a challenger since the last attested era. Links that come and go must not undo each try.
+    has_yielded: bool,
+    /// This plant may have left an era in the archive that lost, with the log up to here. Until an attested era has all of that,
+    /// nobody who reads only the archive can tell such an era from the last trace of lost plants.
+    pub rival_end: Option<LogPosition>,
+}
+
+/// The least goes first. A plant that `has_the_work` keeps it until it is two classes busier than another.
+fn rank(load: u32, has_the_work: bool) -> (u32, bool) {
+    (load.saturating_sub(has_the_work.into()), !has_the_work)
 }
 
 fn signers(certificate: &Certificate) -> Vec<Named<'_>> {
@@ -119,7 +137,25 @@ impl Turns {
         Some(self.words.claimed().map(|it| it.era).filter(|era| *era > base).chain([base]).collect())
     }
 
-    /// Takes in what has been signed since the last call.
+    pub fn hear(&mut self, fleet: FleetId, plant: PlantStart, word: Word) {
+        let (before, word) = (self.words.hear(fleet, plant, word), &self.words.others[&plant]);
+        let claims = |word: &Word| word.is_writer && word.is_able;
+        if claims(word) && !before.as_ref().is_some_and(claims) {
+            self.challenger = self.challenger.into_iter().chain([plant.0]).min();
+        }
+        self.neglected_ms.take_if(|_| before.as_ref() == Some(word));
+    }
+
+    /// A plant that challenges an old claim has waited its turn. Of two claims that have crossed, the lesser plant's stands.
+    fn settle_claims(&mut self, facts: &Facts<'_>) {
+        let Some(challenger) = self.challenger.take() else { return };
+        let is_old = 2 * (facts.now_ms - self.claimed_ms) >= facts.turn_ms;
+        if self.words.own.is_writer && !self.has_yielded && (is_old || challenger < facts.me.0) {
+            (self.words.own.is_writer, self.has_yielded, self.neglected_ms) = (false, true, None);
+        }
+    }
+
+    /// Takes in what has been signed and claimed since the last call.
     pub fn count(&mut self, facts: &Facts<'_>) {
         let is_open = |turns: &Turns, era: EraId| {
             let base = turns.base(facts.floor);
@@ -133,22 +169,29 @@ impl Turns {
         if let Some(era) = done.filter(|_| done != self.attested()) {
             let own = self.written.iter().position(|(it, _)| it.era == era);
             self.own_attested = own.map(|index| self.written[index].0);
-            self.written.drain(..own.map_or(self.written.len(), |index| index + 1));
-            (self.words.own.is_writer, self.neglected_ms) = (own.is_some(), None);
+            match own {
+                Some(index) => drop(self.written.drain(..=index)),
+                None => self.rival_end = self.written.drain(..).map(|(it, _)| it.end).max().max(self.rival_end),
+            }
+            self.words.own.is_writer &= own.is_some() || done == facts.floor;
+            (self.neglected_ms, self.has_yielded) = (None, false);
         }
+        self.settle_claims(facts);
         self.words.own.attested = attested.or(self.words.own.attested.take());
         let eras = Vec::from_iter(eras.into_iter().filter(|era| is_open(self, *era) && Some(*era) != done));
         self.open.retain(|era, _| eras.contains(era));
         for era in eras {
-            self.open.entry(era).or_insert_with(|| {
+            if !self.open.contains_key(&era) {
+                let loads = self.able(facts).iter().map(|((plant, _), word)| (*plant, word.load)).collect();
+                self.open.insert(era, Open { since_ms: facts.now_ms, rests_until_ms: 0, loads });
                 self.neglected_ms = None;
-                Open { since_ms: facts.now_ms, rests_until_ms: 0 }
-            });
+            }
         }
         let since_ms = self.written.first().and_then(|(it, _)| self.open.get(&it.era)).map(|it| it.since_ms);
         if since_ms.is_some_and(|ms| facts.now_ms >= ms + STALE_TURNS * facts.turn_ms) && self.can_attest(facts) {
             let stale = std::mem::take(&mut self.written);
             self.open.retain(|era, _| stale.iter().all(|(it, _)| it.era != *era));
+            self.rival_end = Some(facts.position);
         }
         let base = number(self.attested());
         self.words.own.signed = self.signed.iter().filter(|it| it.era.number >= base).cloned().collect();
@@ -184,7 +227,9 @@ impl Turns {
     pub fn needs(&self, task: Task, floor: Option<EraId>) -> bool {
         match task {
             Task::Attest(era) => self.open.contains_key(&era),
-            Task::Write { base, .. } => base == self.written.last().map(|(it, _)| it.era).or(self.base(floor)),
+            Task::Write { base, .. } => {
+                self.words.own.is_writer && base == self.written.last().map(|(it, _)| it.era).or(self.base(floor))
+            }
         }
     }
 
@@ -207,18 +252,29 @@ impl Turns {
     pub fn next(&mut self, facts: &Facts<'_>, covered: Option<LogPosition>) -> Option<Task> {
         let to_write = covered.filter(|_| self.can_attest(facts)).and_then(|covered| self.to_write(facts, covered));
         self.neglected_ms = to_write.map(|_| self.neglected_ms.unwrap_or(facts.now_ms));
+        self.words.own.is_writer = self.words.own.is_writer && !self.can_be_relieved(facts);
         let has_waited = |since_ms| facts.has_waited(since_ms, self.turns_to_write(facts));
-        self.to_attest(facts).map(Task::Attest).or(to_write.filter(|_| self.neglected_ms.is_some_and(has_waited)))
+        let to_write = to_write.filter(|_| self.neglected_ms.is_some_and(has_waited));
+        let task = self.to_attest(facts).map(Task::Attest).or(to_write);
+        if matches!(task, Some(Task::Write { .. })) && !self.words.own.is_writer {
+            (self.words.own.is_writer, self.claimed_ms) = (true, facts.now_ms);
+        }
+        task
+    }
+
+    /// Whether a plant that keeps up with eras is far less busy than this writer.
+    fn can_be_relieved(&self, facts: &Facts<'_>) -> bool {
+        let keeps_up = |word: &Word| word.held.saturating_add(WRITTEN_MAX as u32) >= number(self.base(facts.floor));
+        self.able(facts).iter().any(|(_, it)| keeps_up(it) && rank(it.load, false) < rank(self.words.own.load, true))
     }
 
     fn to_attest(&self, facts: &Facts<'_>) -> Option<EraId> {
         let last = Vec::from_iter(self.words.own.attested.iter().flat_map(signers));
-        let mut able = self.able(facts);
-        able.sort_by_key(|(plant, word)| (word.rank(last.contains(plant)), *plant));
-        let able = Vec::from_iter(able.into_iter().map(|(plant, _)| plant));
         let is_due = |(era, open): &(&EraId, &Open)| {
-            let certificate = self.certificate(facts, **era);
-            let signers = signers(&certificate);
+            let (certificate, mut able) = (self.certificate(facts, **era), self.able(facts));
+            let load = |plant: &Named<'_>, word: &Word| open.loads.get(&plant.0).copied().unwrap_or(word.load);
+            able.sort_by_key(|(plant, word)| (rank(load(plant, word), last.contains(plant)), *plant));
+            let (signers, able) = (signers(&certificate), Vec::from_iter(able.into_iter().map(|(plant, _)| plant)));
             facts.now_ms >= open.rests_until_ms
                 && !self.words.of(**era).any(|it| it.plant.id() == facts.me.0)
                 // Plants that lack the base cannot become able until some that have it have signed it.
@@ -241,8 +297,8 @@ impl Turns {
     }
 
     fn turns_to_write(&self, facts: &Facts<'_>) -> u64 {
-        let rank = |((id, _), word): &(Named<'_>, &Word)| (word.rank(word.is_writer), *id);
-        let ahead = self.able(facts).iter().filter(|it| rank(it) < rank(&(facts.me, &self.words.own))).count();
+        let place = |((id, _), word): &(Named<'_>, &Word)| (!word.is_writer, word.load, *id);
+        let ahead = self.able(facts).iter().filter(|it| place(it) < place(&(facts.me, &self.words.own))).count();
         let is_anothers =
             |era: &EraId| era.number as usize > number(self.base(facts.floor)) as usize + self.written.len();
         (ahead as u64).max(self.open.keys().any(is_anothers).into())
@@ -260,12 +316,16 @@ impl Turns {
         let mut words = std::mem::take(&mut self.words);
         words.lost.insert(era);
         (words.own.attested, words.own.signed) = Default::default();
-        *self = Turns { words, ..Turns::default() };
+        *self = Turns { words, claimed_ms: self.claimed_ms, ..Turns::default() };
     }
 
     pub fn on_written(&mut self, written: Written, left: Option<Hash>) {
         self.written.push((written, left));
-        self.words.own.is_writer = true;
+    }
+
+    /// Writing has failed or was called off, perhaps after a place had got the manifest. The log now ends at `end`.
+    pub fn on_unfinished(&mut self, end: LogPosition) {
+        (self.words.own.is_writer, self.rival_end) = (false, Some(end));
     }
 
     /// The task came to nothing. If it was to write, the other plants get their turns again first.
@@ -276,3 +336,6 @@ impl Turns {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -8,7 +8,8 @@ use twinlaw_history::{FleetId, Hash, WriterId, cbor_struct};
 /// A plant names no more eras as signed by itself.
 pub(super) const SIGNED_MAX: usize = 8;
 
-/// All that one plant has to say. It stands until the next, or until the link ends.
+/// All that one plant has to say. It stands until the next, or until the link ends. The same word again is a
+/// [sign of progress](super::progress).
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct Word {
     /// The latest era that it knows to be attested.
@@ -20,7 +21,7 @@ pub(super) struct Word {
     pub has_floor: bool,
     /// It is ready, and some place answers it.
     pub is_able: bool,
-    /// It wrote the latest era, and so goes on.
+    /// It claims the writing: it is at work on an era, or wrote the latest and goes on.
     pub is_writer: bool,
     /// Its budget needs an era for this much log.
     pub era_bytes: u64,
@@ -60,13 +61,6 @@ cbor_struct!(Word {
     spare_c
 });
 
-impl Word {
-    /// The least goes first. A plant that `has_the_work` keeps it until it is two classes busier than another.
-    pub fn rank(&self, has_the_work: bool) -> (u32, bool) {
-        (self.load.saturating_sub(has_the_work.into()), !has_the_work)
-    }
-}
-
 /// Every attestation here has been checked.
 #[derive(Default)]
 pub(super) struct Words {
@@ -86,10 +80,11 @@ impl Words {
         Certificate { era, attestations }
     }
 
-    pub fn hear(&mut self, fleet: FleetId, plant: PlantStart, word: Word) {
+    /// It gives that plant's word before.
+    pub fn hear(&mut self, fleet: FleetId, plant: PlantStart, word: Word) -> Option<Word> {
         let attested = word.attested.map(|it| self.checked(fleet, it));
         let signed = word.signed.into_iter().take(SIGNED_MAX).map(|it| self.checked(fleet, it)).collect();
-        self.others.insert(plant, Word { attested, signed, ..word });
+        self.others.insert(plant, Word { attested, signed, ..word })
     }
 
     fn all(&self) -> impl Iterator<Item = &Word> {
