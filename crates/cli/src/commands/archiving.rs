@@ -322,7 +322,7 @@ fn problems_of_strays(archived: &Archived) -> Vec<String> {
         Err(error) => return vec![format!("the objects cannot be searched for eras with no certificate: {error}")],
     };
     let remedy = "`twinlaw archive rescue` brings that history back";
-    let (forks, later): (Vec<_>, Vec<_>) = strays.iter().partition(|line| line.is_fork);
+    let (forks, later): (Vec<_>, Vec<_>) = strays.iter().partition(|line| line.is_fork && !line.is_covered);
     later.iter().for_each(|line| output::tell(&format!("{line}. If no plant is left that has it, {remedy}")));
     forks.iter().map(|line| format!("{line}. Unless a running plant has it, {remedy}")).collect()
 }

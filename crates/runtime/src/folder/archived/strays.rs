@@ -13,6 +13,8 @@ pub struct StrayLine {
     pub tip: EraId,
     /// If not, it goes on from a certified era that nothing else follows, as each era does until it is attested.
     pub is_fork: bool,
+    /// A line that is no fork has all its history. Two plants may write an era at once, and the next era then makes up for it.
+    pub is_covered: bool,
 }
 
 impl std::fmt::Display for StrayLine {
@@ -36,14 +38,22 @@ impl Archived {
         let certified = self.records.iter().flatten().flat_map(Record::tips).map(|it| it.era);
         let certified = Vec::from_iter([EraId::from(&self.latest)].into_iter().chain(certified));
         let report = |done, total| report("listing objects", done, total);
-        let (latest, mut strays) = (self.archive.line(&self.latest), Vec::new());
+        let (latest, mut lines) = (self.archive.line(&self.latest), Vec::new());
+        // A line is taken for an unmerged fork unless the objects that would show otherwise can be read.
+        let is_shown = |found| Found::Ok(twinlaw_archive::Error::unless_lost(found)? == Some(true));
         for tip in self.archive.stray_tips(self.latest.fleet(), &certified, report)? {
             let line = self.archive.line(&self.archive.manifest(tip.manifest)?);
-            // A line is taken for an unmerged fork unless the objects that would show otherwise can be read.
-            let is_shown = |found| Found::Ok(twinlaw_archive::Error::unless_lost(found)? == Some(true));
             if !is_shown(latest.has_merged(&line))? {
-                strays.push(StrayLine { tip, is_fork: !is_shown(line.has((&self.latest).into()))? });
+                lines.push((!is_shown(line.has((&self.latest).into()))?, line));
             }
+        }
+        let mut strays = Vec::new();
+        for (is_fork, line) in &lines {
+            let mut is_covered = false;
+            for (_, later) in lines.iter().filter(|(is_other_fork, _)| *is_fork && !is_other_fork) {
+                is_covered = is_covered || is_shown(later.has_merged(line))?;
+            }
+            strays.push(StrayLine { tip: line.tip().into(), is_fork: *is_fork, is_covered });
         }
         Ok(strays)
     }
