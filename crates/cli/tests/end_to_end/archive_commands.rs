@@ -3,7 +3,8 @@
 use crate::harness::{Node, PATIENCE, Site, converge, eventually, hold, measure, revise};
 use serde_json::{Value, json};
 use std::sync::Arc;
-use twinlaw_archive::{Archive, Place};
+use twinlaw_archive::{Archive, Certificate, Place};
+use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Basis, Height, Position};
 
 const NEEDS_S3: &str = "this needs a server: run `.ci/run s3`";
@@ -111,7 +112,11 @@ fn an_archive_is_listed_verified_mended_and_exported_from_with_no_node(new_place
     bay.record(&[measure("SN-1", "bore", "10.2")]);
     for era in 1..=3 {
         add_ballast(&bay, &lyon, era);
-        eventually("the era is attested", || (lyon.status()["archive"]["era"].as_u64() >= Some(era)).then_some(()));
+        // A plant's status shows an era before the places have its certificate.
+        eventually("the era is published", || {
+            let latest = |name: &String| Certificate::from_cbor(&open(&site, name).get("eras/latest").ok()?).ok();
+            names[..2].iter().all(|name| latest(name).is_some_and(|it| u64::from(it.era.number) >= era)).then_some(())
+        });
     }
     let reading = site.run("read --data lyon SN-1 --json").ok();
     drop((lyon, bay));
