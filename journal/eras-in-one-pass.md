@@ -69,8 +69,6 @@ The profile is now flat. Expanding, hashing and parsing packs take about a third
 
 ## What remains
 
-- **Several plants can still write one era.** In a run on starved cores, five of six did so as a shift change began. We infer that each had yet to count its own orders, and so took itself for the idlest.
-  We tried a rule by which a writer stays first until it steps back itself. A simulated fleet then wrote one era in 16 twice, when a turn ran out, and had written none twice without the rule. So the rule was left out.
+- Several plants could still write one era. [Claims](one-writer-of-eras.md) ended that.
 - Each manifest has every writer's enrolment and chain, which is about 2 MB for 6,000 tablets. A table of them would end that.
 - A signer expands each shift that it verified a moment before. Keeping each run's name, end and terms from admission would save most of the first line of the roofline.
-- Publishing a certificate still takes its round trips one after another.
