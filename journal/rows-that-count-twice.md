@@ -18,8 +18,12 @@ Such a load has no row marks. Its call was named by its instants, so tablets in 
 A receipt is judged again by the laws of its run's schema, and plain orders stay in schema 5. So an order that reads a lane with a sheet of two zones is written in schema 6.
 Only those rare lanes are lost to old tablets. No unfinalised fleet writes the mark, so finalising changes no status, and the catalogue need not be made again.
 
-We first called that duplicate a limit, since the plant gets the same bytes from two sheets that differ in a report's number. A second model disagreed. The second tablet has the file, and could
-state its earlier name too, so the bytes are the same only because we leave that out. It is an open bug, whose fix is a law that joins calls by two names. Naming by local times only
+A tester then recalled the gauge since a time between the two zones' instants. Copies go by their earliest date, so the recall spared the value and the part was released.
+Timed rows had a longer span for this, from their zone marks, and sheets have none. Their span now grows by the distance between the copies' dates. The two verifiers had also
+differed there, since the Rust pooled only copies that saw different orders.
+
+We first called the sheet's duplicate a limit, since the plant gets the same bytes from two sheets that differ in a report's number. A second model disagreed. The second tablet has the file, and could
+state its earlier name too, so the bytes are the same only because we leave that out. So it was a bug, and its fix is the law that joins calls by two names. Naming by local times only
 those sheets that are dated after the finalising would narrow it with no law, but a decree has no time.
 
 ## The limits

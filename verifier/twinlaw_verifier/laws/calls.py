@@ -47,6 +47,12 @@ def _row_mark(entry: Entry) -> int | None:
     return entry.body.row_mark
 
 
+def are_of_several_loads(copies: Iterable[Entry]) -> bool:
+    """Whether a local name has joined them, as it does for a sheet in two zones."""
+    marks = (it.call_mark for it in copies if not _row_mark(it))
+    return len({mark[:16] for mark in marks if mark and mark[27] == SHARED_LOAD}) > 1
+
+
 def is_late(entry: Entry, copies: Iterable[Entry], laws: int) -> bool:
     def generation(of: Entry) -> bytes:
         return bytes(9) if _row_mark(of) else saving(of, laws)[:9]

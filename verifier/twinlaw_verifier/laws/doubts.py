@@ -10,7 +10,7 @@ from ..format.receipts import Doubt
 from ..format.records import Taken
 from ..format.runs import Entry
 from .bags import Bag, Bags
-from .calls import is_late
+from .calls import are_of_several_loads, is_late
 from .gauges import BEHIND, SPAN, UNDATED, span_marks
 from .rereads import offsets
 from .written import seen_by
@@ -94,10 +94,11 @@ def pool(
     sights = [frozenset[Id]().union(*map(seen_by, group)) for group in groups]
     seen = frozenset.union(*sights)
     sure = frozenset.intersection(*sights) | (seen & {UNDATED, BEHIND}) | span_marks(seen)
-    if len(zones := offsets(seen)) > 1:
+    dates = [_date(copy) for copy in originals]
+    if len(zones := dates if are_of_several_loads(copies) else offsets(seen)) > 1:
         longest = int.from_bytes(max(span_marks(sure), default=SPAN)[len(SPAN) :], "big")
         sure |= {SPAN + min(longest + max(zones) - min(zones), 2**64 - 1).to_bytes(8, "big")}
     unsure = (it.seen for group in groups for it in group if UNSURE in it.seen)
     possible = seen.union(*(map(_complement, ids) for ids in unsure))
     said = {id: resolutions.of(copies, id) for id in possible - sure}
-    return Pooled(sure, seen, said, [_date(copy) for copy in originals])
+    return Pooled(sure, seen, said, dates)

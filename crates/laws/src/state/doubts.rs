@@ -101,7 +101,8 @@ impl Evidence {
     #[cold]
     fn pooled(&self, decisions: &Decisions, subject: Subject) -> Option<Pooled> {
         let (position, view) = self.origin(subject);
-        let differ = self.copies(decisions.laws, &position.id).any(|copy| self.origin(copy).1 != view);
+        let differ = self.copies(decisions.laws, &position.id).any(|copy| self.origin(copy).1 != view)
+            || self.rezoned_copies(&position.id).is_some();
         (differ || self.seen_by(subject).binary_search(&UNSURE).is_ok()).then(|| self.pool(decisions, subject))?
     }
 
@@ -130,10 +131,16 @@ impl Evidence {
                 || originals.iter().all(|it| alike(*it).any(|copy| has(copy, id)))
         };
         let mut sure = Vec::from_iter(seen.iter().copied().filter(is_sure));
-        // Either zone may be the right one.
+        let dates = originals.iter().map(|copy| self.date(*copy));
+        let dates = dates.clone().min().zip(dates.max())?;
+        // Either zone may be the right one. A sheet has no zone marks, so its copies' dates tell how far apart the zones are.
         let mut offsets_ms = seen.iter().filter_map(|id| Zone::of_mark(id)?.offset_ms());
-        if let Some((least, greatest)) = offsets_ms.next().zip(offsets_ms.next_back()) {
-            let span = span_mark(longest_span_ms(&sure).saturating_add(greatest.abs_diff(least)));
+        let apart_ms = match self.rezoned_copies(&self.origin(subject).0.id) {
+            Some(_) => Some(dates.1.unix_ms().abs_diff(dates.0.unix_ms())),
+            None => offsets_ms.next().zip(offsets_ms.next_back()).map(|(least, greatest)| greatest.abs_diff(least)),
+        };
+        if let Some(apart_ms) = apart_ms {
+            let span = span_mark(longest_span_ms(&sure).saturating_add(apart_ms));
             sure = ascending(sure.into_iter().chain([span])).collect();
         }
         let others = ascending(seen.iter().copied().chain(unsure)).filter(|id| sure.binary_search(id).is_err());
@@ -142,8 +149,8 @@ impl Evidence {
             is_between_copies: seen.binary_search(&id).is_ok(),
             resolved: decisions.resolutions.of(&ids, id),
         });
-        let (open, dates) = (open.collect(), originals.iter().map(|copy| self.date(*copy)));
-        Some(Pooled { sure, open, dates: dates.clone().min().zip(dates.max())? })
+        let open = open.collect();
+        Some(Pooled { sure, open, dates })
     }
 
     /// A fix is about the part as it was when its target was measured, so it follows what that does.

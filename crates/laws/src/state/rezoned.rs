@@ -102,7 +102,7 @@ impl Evidence {
         }
     }
 
-    /// A patch's copies, with itself among them. None if laws 5 have the same answer.
+    /// A patch's copies, with itself among them. None unless they are of several calls, since laws 5 then have the same answer.
     #[inline]
     pub(super) fn rezoned_copies(&self, id: &EntryId) -> Option<&[Saved]> {
         let Sets { by_id, sets } = self.rezoned.sets.as_ref()?.get_or_init(|| self.sort_rezoned());
@@ -111,14 +111,14 @@ impl Evidence {
 
     #[cold]
     fn sort_rezoned(&self) -> Sets {
-        let mut groups = IndexMap::<_, Vec<Saved>>::default();
+        let mut groups = IndexMap::<_, Vec<&[Saved]>>::default();
         for (call, place, copies) in self.calls.results_by_place() {
             let kind = copies[0].subject().as_ref().map(std::mem::discriminant);
             if let Some(name) = self.rezoned.names.get(call) {
-                groups.entry((*name, place, kind)).or_default().extend(copies);
+                groups.entry((*name, place, kind)).or_default().push(copies);
             }
         }
-        let sets = Vec::from_iter(groups.into_values().filter(|set| set.len() > 1));
+        let sets = Vec::from_iter(groups.into_values().filter(|calls| calls.len() > 1).map(|calls| calls.concat()));
         let members = sets.iter().enumerate().flat_map(|(index, set)| set.iter().map(move |copy| (copy, index)));
         Sets { by_id: members.filter_map(|(copy, set)| Some((self.origin(copy.subject()?).0.id, set))).collect(), sets }
     }
