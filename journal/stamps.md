@@ -59,6 +59,16 @@ demand, and are views and not readings.
 `age` was the first thought. PKCS #8 with scrypt won, since it brings fewer crates, and OpenSSL can open it. The Python client's test
 signs with `openssl`. A node gives out the digest and takes back a signature, so no node's API sees a key or a passphrase.
 
+## What a tester found
+
+A model that wrote none of this crossed stamps with splits, archives, clocks, retries and old tablets on real processes. `cases/stamps` keeps its crossings. Three got through:
+
+| what happened | cause | rule now |
+| --- | --- | --- |
+| A part read `released` with one person in two roles. | The lift of a part that is not released asks only for the withdrawn roles. The other side of a split had released it, and the sweep looked at each need alone. | The sweep shares out each check, as a release does. |
+| A release was accepted on a revision that a withdrawn key had let through, and was held only afterwards. | Only a lift had those checks, and it came before the revision was heard of. | A release has them too, so the sweep now uses a release's checks. |
+| `José Ruiz` and `JOSÉ RUIZ` were two people, as were two encodings of the `é`. | Names were compared by their bytes. | Names go by the firm form that gauges already had. |
+
 ## Cost
 
 The aim was that a fleet with no stamps pays nothing, and that a shift with a stamp on every part costs a plant at most 15% more.

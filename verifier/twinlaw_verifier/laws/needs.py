@@ -11,6 +11,7 @@ from ..format.receipts import Reason
 from ..format.records import Disposition, trimmed
 from ..format.stamps import ForDisposition, ForRelease, ForRevision, Meaning, SignedStamp, is_sound
 from .evidence import patches_of
+from .spelling import firm
 from .states import State
 
 AHEAD_MS_MAX = 300_000
@@ -65,6 +66,10 @@ def of_disposition(state: State, finding: Id, verdict: Disposition) -> list[Chec
 
 
 def of_release(state: State) -> list[Check]:
+    return _of_standing_needs(state) + _of_shed_needs(state)
+
+
+def _of_standing_needs(state: State) -> list[Check]:
     effects = state.effects
     standing = state.cursor.stamps.each_needs(effects.revisions.standing)
     checks = [Check(needs.release, None) for needs in standing]
@@ -75,7 +80,7 @@ def of_release(state: State) -> list[Check]:
 
 
 def of_lifting_a_withdrawal(state: State) -> list[Check]:
-    stamps, checks = state.cursor.stamps, of_release(state)
+    stamps, checks = state.cursor.stamps, _of_standing_needs(state)
 
     def cut_down(check: Check) -> Check:
         def is_lost(need: str) -> bool:
@@ -85,10 +90,13 @@ def of_lifting_a_withdrawal(state: State) -> list[Check]:
 
     if not state.effects.live_releases():
         checks = list(map(cut_down, checks))
-    for needs in stamps.each_needs(stamps.replaced_on_withdrawn_stamps()):
-        standing = state.effects.revisions.standing
-        checks += [Check(needs.revise, _revision(state, id)) for id in standing]
-    return checks
+    return checks + _of_shed_needs(state)
+
+
+def _of_shed_needs(state: State) -> list[Check]:
+    stamps, standing = state.cursor.stamps, state.effects.revisions.standing
+    shed = stamps.each_needs(stamps.replaced_on_withdrawn_stamps())
+    return [Check(needs.revise, _revision(state, id)) for needs in shed for id in standing]
 
 
 def listed(state: State, sitting: Sitting, checks: Sequence[Check]) -> frozenset[Id] | Lack:
@@ -135,7 +143,7 @@ class _Signer(NamedTuple):
 
 
 def _signer(stamp: SignedStamp) -> _Signer:
-    return _Signer(stamp.role, stamp.holder.key, stamp.holder.person)
+    return _Signer(stamp.role, stamp.holder.key, firm(stamp.holder.person))
 
 
 def _can_share_out(choices: list[set[_Signer]]) -> bool:

@@ -1,4 +1,4 @@
-"""The firm form of a gauge's name: laws.md, "Measurements"."""
+"""The firm form of a gauge's or a person's name: laws.md, "Measurements"."""
 
 import re
 from functools import lru_cache

@@ -239,6 +239,58 @@ fn a_lift_does_not_answer_for_what_a_withdrawn_key_did_across_a_split() {
 }
 
 #[test]
+fn a_lift_across_a_split_leaves_no_person_in_two_roles() {
+    let (mut north, ana) = (guarded(&["engineer", "inspector"]), person(2, &["engineer", "inspector"]));
+    let bo = person(3, &["engineer"]);
+    stamp(&mut north, &ana, "inspector", RELEASE);
+    stamp(&mut north, &bo, "engineer", RELEASE);
+    let mut south = peer(&north, 2);
+    south.accept(release());
+    withdraw(&mut north, &bo, None);
+    pay(&mut north);
+    stamp(&mut north, &ana, "engineer", RELEASE);
+    north.accept(lift(&north));
+    north.learn(&south);
+    assert_eq!((pay(&mut north), north.status(P)), (1, Status::Escape));
+    north.reject(lift(&north), Reason::SamePerson);
+    stamp(&mut north, &person(4, &["engineer"]), "engineer", RELEASE);
+    north.accept(lift(&north));
+    assert_eq!((pay(&mut north), north.status(P)), (0, Status::Released));
+}
+
+#[test]
+fn a_name_in_another_spelling_is_the_same_person() {
+    let named = |seed, name, role| Person::warranted_by(&root(), seed, warrant(seed, name, &[role]));
+    let mut site = guarded(&["engineer", "inspector"]);
+    stamp(&mut site, &named(2, "José Ruiz", "inspector"), "inspector", RELEASE);
+    for (seed, name) in [(3, "JOSÉ RUIZ"), (4, "Jose\u{301} Ruiz"), (5, "José\u{a0} Ruiz")] {
+        stamp(&mut site, &named(seed, name, "engineer"), "engineer", RELEASE);
+        site.reject(release(), Reason::SamePerson);
+    }
+    stamp(&mut site, &named(6, "José Ruiz (2)", "engineer"), "engineer", RELEASE);
+    site.accept(release());
+}
+
+#[test]
+fn no_release_rests_on_a_revision_that_a_withdrawn_key_let_through() {
+    let (mut north, bo) = (guarded(&["inspector"]), person(2, &["engineer"]));
+    let shedding = meaning_of(&about_p(revise("2")));
+    stamp(&mut north, &bo, "engineer", shedding.clone());
+    let mut south = peer(&north, 2);
+    south.accept(revise("2"));
+    withdraw(&mut north, &bo, None);
+    pay(&mut north);
+    north.accept(lift(&north));
+    north.learn(&south);
+    assert_eq!(states(&north), [NeedState::Withdrawn]);
+    assert_eq!(north.reject(release(), Reason::MissingStamp), ["engineer for the revision"]);
+    stamp(&mut north, &person(3, &["engineer"]), "engineer", shedding);
+    north.accept(release());
+    assert_eq!((pay(&mut north), north.status(P)), (0, Status::Released));
+    assert!(all_receipts_are_true(&north));
+}
+
+#[test]
 fn only_runs_that_say_something_of_stamps_have_schema_6() {
     let (mut site, ana) = (guarded(&["inspector"]), person(2, &["inspector"]));
     site.accept(hold("H"));

@@ -3,7 +3,7 @@
 use crate::State;
 use crate::state::ascending;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::entry::{Disposition, Meaning, Reason, STAMP_FIELD, Stamp, Time};
+use twinlaw_history::entry::{Disposition, Meaning, Reason, STAMP_FIELD, Stamp, Time, firm_gauge};
 use twinlaw_history::{EffectId, EntryId, FleetId, Hash, StampId};
 
 /// How far a stamp's time may be from the clock of a node that takes it.
@@ -125,9 +125,10 @@ pub(super) fn is_shared_out(mut meeting: Vec<Vec<&Stamp>>) -> bool {
     choose(&meeting, &mut Vec::new())
 }
 
+/// Names go by their firm form, since a second badge's name is typed again, perhaps in another case or on another keyboard.
 fn are_one_person_in_two_roles(one: &Stamp, other: &Stamp) -> bool {
     let (a, b) = (one.says.credential.holder(), other.says.credential.holder());
-    one.says.role != other.says.role && (a.key == b.key || a.person == b.person)
+    one.says.role != other.says.role && (a.key == b.key || firm_gauge(&a.person) == firm_gauge(&b.person))
 }
 
 /// What a step's checks come to.
@@ -149,8 +150,12 @@ impl State {
         guarding.map(|needs| Check::new(Some(Meaning::Dispose { finding, verdict }), &needs.dispose)).collect()
     }
 
-    /// A disposition may be older than the needs, or may have been given at a plant that lacked them. So it is checked again here.
     pub(crate) fn checks_of_a_release(&self) -> Vec<Check<'_>> {
+        self.with_checks_of_shed_needs(self.checks_of_the_standing_needs())
+    }
+
+    /// A disposition may be older than the needs, or may have been given at a plant that lacked them. So it is checked again here.
+    fn checks_of_the_standing_needs(&self) -> Vec<Check<'_>> {
         let mut checks = Vec::from_iter(self.standing_needs().map(|needs| Check::new(None, &needs.release)));
         if self.standing_needs().any(|needs| !needs.dispose.is_empty()) {
             for (finding, register) in self.decisions.dispositions.iter() {
@@ -158,7 +163,28 @@ impl State {
                 checks.extend(verdicts.flat_map(|verdict| self.checks_of_a_dispose(*finding, verdict)));
             }
         }
+        checks
+    }
+
+    /// A revision that was replaced on the word of a withdrawn key still guards whichever revisions stand.
+    fn with_checks_of_shed_needs<'s>(&'s self, mut checks: Vec<Check<'s>>) -> Vec<Check<'s>> {
+        let (stamping, withdrawn) = (&self.decisions.stamping, self.withdrawn_stamps());
+        let replaced = withdrawn.keys().filter_map(|id| stamping.listings.get(id)).flat_map(|it| &it.replaced);
+        for needs in replaced.filter_map(|revision| stamping.needs_of(revision)) {
+            let standing = self.decisions.revisions.standing_ids().into_iter();
+            checks.extend(standing.map(|id| Check::new(Some(self.meaning_of_revision(&id)), &needs.revise)));
+        }
         ascending(checks.into_iter().filter(|check| !check.needs.is_empty())).collect()
+    }
+
+    fn withdrawn_stamps(&self) -> BTreeMap<StampId, Stamp> {
+        let stamping = &self.decisions.stamping;
+        if stamping.withdrawn_keys.is_empty() {
+            return BTreeMap::new();
+        }
+        let sifted = self.sifted();
+        let withdrawn = sifted.stamps().into_iter().filter(|(_, stamp)| stamping.is_withdrawn(stamp));
+        withdrawn.map(|(id, stamp)| (id, stamp.clone())).collect()
     }
 
     /// Whether only stamps can lift this open hold.
@@ -168,26 +194,15 @@ impl State {
 
     /// For a [guarded hold](State::is_guarded_hold).
     pub(crate) fn checks_of_a_lift(&self) -> Vec<Check<'_>> {
-        let (stamping, mut checks) = (&self.decisions.stamping, self.checks_of_a_release());
-        if stamping.withdrawn_keys.is_empty() && self.has_a_live_release() {
-            return checks;
-        }
-        let sifted = self.sifted();
-        let mut withdrawn = sifted.stamps();
-        withdrawn.retain(|_, stamp| stamping.is_withdrawn(stamp));
-        let unguarded = withdrawn.keys().filter_map(|id| stamping.listings.get(id)).flat_map(|it| &it.replaced);
-        let shed = Vec::from_iter(unguarded.filter_map(|revision| stamping.needs_of(revision)));
+        let mut checks = self.checks_of_the_standing_needs();
         if !self.has_a_live_release() {
-            let fitting = Fitting::new(withdrawn);
+            let withdrawn = self.withdrawn_stamps();
+            let fitting = Fitting::new(withdrawn.iter().map(|(id, stamp)| (*id, stamp)).collect());
             for check in &mut checks {
                 check.needs = check.needs.iter().copied().filter(|need| !fitting.of(check, need).is_empty()).collect();
             }
         }
-        for standing in self.decisions.revisions.standing_ids() {
-            checks
-                .extend(shed.iter().map(|needs| Check::new(Some(self.meaning_of_revision(&standing)), &needs.revise)));
-        }
-        ascending(checks).collect()
+        self.with_checks_of_shed_needs(checks)
     }
 
     pub(super) fn has_a_live_release(&self) -> bool {

@@ -1,6 +1,6 @@
 //! The holds that plants owe a lane for its stamps: that of a withdrawal, and one for a release that a split has left unstamped.
 
-use super::checks::{Fitting, Grader};
+use super::checks::{Fitting, Grader, is_shared_out};
 use crate::state::{Recall, ascending};
 use crate::{State, Status, instant, time_text};
 use twinlaw_history::entry::{Action, Credential, Fields, STAMP_FIELD, STAMP_SINCE_FIELD, Stamp, Time};
@@ -79,18 +79,21 @@ impl State {
         }
         let (sifted, live) = (self.sifted(), decisions.standing_releases(false));
         let (fitting, mut grader, mut lacking) = (Fitting::new(sifted.listed_stamps()), Grader::new(self), Vec::new());
-        for check in self.checks_of_a_lift() {
-            for need in &check.needs {
+        for check in self.checks_of_a_release() {
+            let backing = Vec::from_iter(check.needs.iter().map(|need| {
                 let stamps = fitting.of(&check, need);
                 let relied_on =
                     stamps.iter().filter(|(id, _)| stamping.steps_of(id).iter().any(|it| live.contains(it)));
                 let released_on = Vec::from_iter(relied_on.map(|(_, stamp)| stamp.says.evidence));
-                let is_backed = stamps.iter().any(|(_, stamp)| {
+                Vec::from_iter(stamps.into_iter().map(|(_, stamp)| stamp).filter(|stamp| {
                     !stamping.is_withdrawn(stamp)
                         && (released_on.contains(&stamp.says.evidence) || grader.is_fresh(stamp))
-                });
-                lacking.extend((!is_backed).then(|| check.label(need)));
-            }
+                }))
+            }));
+            // A lift on one side of a split asks only for the withdrawn roles, so it may have taken them from a person who has another.
+            let lacks_people = !backing.iter().any(Vec::is_empty) && !is_shared_out(backing.clone());
+            let unbacked = check.needs.iter().zip(&backing).filter(|(_, stamps)| lacks_people || stamps.is_empty());
+            lacking.extend(unbacked.map(|(need, _)| check.label(need)));
         }
         if lacking.is_empty() || self.status() != Status::Released {
             return None;

@@ -61,7 +61,7 @@ impl ShownStamp {
 }
 
 impl State {
-    /// Whether a standing revision asks for such a stamp, or the lift of a hold does.
+    /// Whether a standing revision asks for such a stamp, or one does that a withdrawn key replaced.
     pub fn has_need_of(&self, says: &Unsigned) -> bool {
         let checks = match &says.meaning {
             Meaning::Release { .. } => {
@@ -69,9 +69,9 @@ impl State {
             }
             Meaning::Dispose { finding, verdict } => self.checks_of_a_dispose(*finding, *verdict),
             Meaning::Revise { .. } => {
-                let for_a_lift =
-                    self.checks_of_a_lift().into_iter().filter(|it| it.subject.as_ref() == Some(&says.meaning));
-                for_a_lift.chain(self.checks_of_a_revise(|| says.meaning.clone())).collect()
+                let for_a_release =
+                    self.checks_of_a_release().into_iter().filter(|it| it.subject.as_ref() == Some(&says.meaning));
+                for_a_release.chain(self.checks_of_a_revise(|| says.meaning.clone())).collect()
             }
         };
         checks.iter().any(|check| check.needs.contains(&&*says.need()))
@@ -98,18 +98,14 @@ impl State {
         value.map_or_else(|| format!("{name} failed"), |value| format!("{name} = {value}"))
     }
 
-    /// What a release needs, and what the lift of a withdrawal's hold needs besides. It is empty if no stamp is required.
+    /// What a release needs. It is empty if no stamp is required.
     /// A need that a live release has met stays met, unless its stamp is withdrawn.
     pub fn needs(&self, Occasion { fleet, part, at }: Occasion<'_>) -> Vec<ShownNeed> {
         if !self.has_had_needs() {
             return Vec::new();
         }
-        let (decisions, mut checks) = (&*self.decisions, self.checks_of_a_release());
+        let (decisions, checks) = (&*self.decisions, self.checks_of_a_release());
         let is_guarded = decisions.open_holds.values().any(|hold| hold.reference.starts_with(STAMP_FIELD));
-        if is_guarded {
-            let of_revisions = self.checks_of_a_lift().into_iter();
-            checks.extend(of_revisions.filter(|check| matches!(check.subject, Some(Meaning::Revise { .. }))));
-        }
         let live = if is_guarded { Vec::new() } else { decisions.standing_releases(false) };
         let (fitting, mut grader, mut shown) = (Fitting::new(self.stamps()), Grader::new(self), Vec::new());
         for check in checks {
