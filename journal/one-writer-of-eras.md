@@ -51,6 +51,10 @@ All are single runs of builds with no link-time optimisation, beside compilers t
 **So the lag did not fall.** We had guessed that rivals and a low priority caused it. But a signer's one thread gets at most 0.4 of a core beside three or four other busy threads, and eras need about that much.
 The signers' disks are fuller than the others', though all have the same lag. We infer that their drops get too little of what is left.
 
+A third run had the working day's own budget of 256 MiB, and 200 shifts in 40 s. For 35 s an era came about every 2 s, signers spent about 0.35 of a core, and peak disk was 0.91 of the budget.
+Then no era came for 11 s, so the greatest lag was 16.1 s again. Compilers took 0.45 to 0.85 of each plant's cores, every plant had three to six threads waiting for the shared disk, and receipts took up to 25 s.
+We infer that the machine's disk stalled. None of the three runs ended within its 10 s of overtime, so none checked its answers. A figure from a quiet machine is still wanted.
+
 ## What lost, and was not tried
 
 - **Counting the load more often** made more writers, since plants noticed a shift change one after another.
