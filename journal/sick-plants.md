@@ -31,6 +31,8 @@ Settling was never needed for a right answer, only to keep ticks from waiting be
 **A wrong guess.** The first canvass passed over any minority. A site behind one slow line is a minority too, and each of its plants then fetches a copy of its own over that line.
 Now a whole site is never passed over, and canvasses rest after a site was late. In the simulator, 30 awaited shifts cost such a site 6.4 MB with no canvasses, and 9.1 MB with a rest that doubled and that any timely canvass reset. Growing it eightfold gave 9.0 MB, since a canvass that began as a rest ended was mostly timely. So only time resets the rest, which grows fourfold. That gives 8.1 MB against 6.2, and misses the aim of a quarter more, so its test is left out as an open bug.
 
+**A mistake:** at first, a dead broker made a plant think that it was cut off, and 51 of 246 holds said `copies: 1`. Links through a broker now keep their time to come back, as long as any plant is heard.
+
 **Holds at a plant that is cut off** stop waiting for silent keepers after 1.2 s. A pause of all keepers looks the same, so a plain hold can then say `copies: 1` where it used to wait. The hold is
 in force either way, and `min_copies` still waits.
 

@@ -187,7 +187,9 @@ impl PlantCore {
         self.note_late_keepers();
         self.choose_stand_ins();
         let possible = [self.possible_copies(|_| true), self.possible_copies(|plant| plant.ready)];
-        let is_cut_off = self.possible_copies(|plant| plant.responsive) < 2;
+        // A plant that is still heard may take over the links of a broker that has fallen silent.
+        let hears_a_plant = self.plant.keepers.reach.all().any(|plant| plant.responsive);
+        let is_cut_off = !hears_a_plant || self.possible_copies(|plant| plant.responsive || plant.is_brokered) < 2;
         self.settle_groups(|core, group| {
             if is_cut_off {
                 core.answer_holds_without_silent_plants(group);

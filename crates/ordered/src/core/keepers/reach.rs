@@ -19,6 +19,8 @@ pub(super) struct Neighbour {
     pub round_trip_ms: Option<u64>,
     /// It is linked, and has spoken lately.
     pub responsive: bool,
+    /// Its link goes through another plant, so its silence may be only that plant's.
+    pub is_brokered: bool,
     pub ready: bool,
     pub unfit: Option<Unfit>,
     pub busy: bool,
@@ -83,6 +85,7 @@ impl Reach {
                     start,
                     round_trip_ms,
                     responsive,
+                    is_brokered: link.is_brokered,
                     busy,
                     commit_ms: link.commit_ms,
                     is_hub: link.is_hub,
