@@ -128,3 +128,21 @@ So a gain in its times may be noise, and meeting its times does not show that th
 - The generator's journal shared the plant's disk, so a full disk would have ended the run early. We moved it for this run, and the generator now goes on without it.
 - A plant is watched by at most 128 waiting reads for holds and 128 for shifts. In a collapse they take turns, which adds to those times.
 - A plant's status gave 1,094 MB as used while its log was 2,986 MB. That figure seems to stand still while the plant reads the archive, so the report measures the folder itself.
+
+## After the first redesigns
+
+These are `fc79213a`'s runs of the same six plants, with eras in one pass, photos outside the log, cheap drops and cheaper rows, values and orders. It does not have one writer of eras, or sick plants.
+The plain twin and the working day took turns on 32 quiet cores. `cb3e7c20` did not run beside them, so the earlier table is from another machine of the same kind.
+
+| p99 | seed 7101 | 7102 | 7103 |
+| --- | --- | --- | --- |
+| Catch-up, ms | 1,030 | 885 | 1,080 |
+| The shift shows at every plant, ms | 385 | 328 | 385 |
+| Saved, ms | 606 | 467 | 475 |
+| Receipts, ms | 135 | 102 | 164 |
+| Lag of eras, s | 16 | 14 | 20 |
+
+The collapse is gone, and the disk stays within its budget. A shift now shows everywhere before its photos are saved, and the work list sets the tail.
+Whoever ended the slowest shifts mostly had full cores: about 0.5 for urgent jobs, and 0.5 to 0.6 for late eras at a signer. So the next gains are cheaper orders on dropped parts, cheaper lists, and cheaper eras.
+
+On the machine that also compiled, timings were two to four times too long, and some fleets seemed to collapse. Low priority for the compilers did nothing, since the kernel grouped processes by their shells.
