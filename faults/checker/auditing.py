@@ -34,15 +34,27 @@ def replayed(evidence: Evidence, verdict: Verdict) -> None:
             verdict.broken(f"{what} replays to other bytes than {call}")
 
 
+def may_be_stale(record: Record, call: Call) -> bool:
+    """Whether it was made at a tablet that had not yet ended a sync with a plant in that life."""
+    syncs = (it for it in record.answered("sync") if (it.node, it.life) == (call.node, call.life))
+    is_served = any(it.answered < call.sent and record.peer(it) in record.plants for it in syncs)
+    return call.node not in record.plants and not is_served
+
+
 def deep(evidence: Evidence, verdict: Verdict) -> None:
     """P4: a deep read has every component, each as it reads at the basis named, and the worst status of them all."""
     known = readings(evidence.record)
     for call in evidence.record.answered("deep"):
         own, parts = call.json["reading"], call.json["parts"]
-        worst = min((each["status"] for each in [own, *parts.values()]), key=WORST_FIRST.index)
+        # A released component that is stale shows as not held, and counts as in work.
+        shown = {part: each for part, each in parts.items() if each}
+        if len(shown) < len(parts) and not verdict.holds(may_be_stale(evidence.record, call)):
+            verdict.broken(f"{call} lacks a component, at a node where no part is stale")
+        statuses = (each["status"] if each else "in-work" for each in [own, *parts.values()])
+        worst = min(statuses, key=WORST_FIRST.index)
         if not verdict.holds(call.json["status"] == worst and set(own["components"]) <= set(parts)):
             verdict.broken(f"{call} leaves out a component, or is not as bad as its worst, which is {worst}")
-        for part, each in (parts | {call.part: own}).items():
+        for part, each in (shown | {call.part: own}).items():
             if (plain := known.get((part, each["basis"]))) and not verdict.holds(
                 plain.json["status"] == each["status"]
             ):

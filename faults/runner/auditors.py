@@ -43,7 +43,7 @@ def read_at_frontiers(host: Host, plant: Node) -> None:
 def read_deep(node: Node, assembly: str) -> None:
     if (reply := node.call("deep", {"part": assembly, "deep": "true"})).ok:
         for part, each in reply.json["parts"].items():
-            if each["basis"]:
+            if each and each["basis"]:
                 node.call("reading", {"part": part, "basis": each["basis"]})
 
 

@@ -59,6 +59,14 @@ def a_deep_read_hides_a_flagged_component(story: Story, wrong: bool) -> None:
     story.call("t0", "deep", {"reading": own, "parts": parts, "status": status}, query={"part": "A"})
 
 
+@breaks("deep")
+def a_plant_lacks_a_component_as_only_a_stale_tablet_may(story: Story, wrong: bool) -> None:
+    story.record("t0", "s", "A")
+    own = reading_of(story.lane("t0", "A")) | {"components": ["B"]}
+    answer = {"reading": own, "parts": {"B": None}, "status": "in-work"}
+    story.call("p0" if wrong else "t0", "deep", answer, query={"part": "A"})
+
+
 @breaks("listed")
 def a_listing_leaves_out_a_part(story: Story, wrong: bool) -> None:
     story.order("p0", "o")
