@@ -191,7 +191,9 @@ fn a_fleet_that_has_lost_every_plant_and_one_archive_is_rebuilt_from_the_other(n
     let [brno, turin] = ["brno", "turin"].map(|it| site.launch(it, &format!("{options} --peer {}", graz.address), &[]));
     ["brno", "turin"].into_iter().for_each(await_leap);
     // After a forced retirement, each plant reads no part until it has searched the archives.
-    [&graz, &brno, &turin].into_iter().for_each(|plant| plant.await_status("SN-1", "held"));
+    for plant in [&graz, &brno, &turin] {
+        eventually("the search ended", || (plant.get("/v1/reading?part=NONE").status == 404).then_some(()));
+    }
     let (began, unheld) =
         (std::time::Instant::now(), Basis::from_iter([Position { height: Height(99), id: Default::default() }]));
     brno.get(&format!("/v1/reading?part=SN-1&basis={unheld}&wait_ms=1000")).is_problem(409, "basis-not-held", &[]);
