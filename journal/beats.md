@@ -19,7 +19,7 @@ and two for the tick that it keeps in return. That is 370 packets and 140 commit
 
 ## The design
 
-[The manual](../docs/protocol.md#the-beat) has the rules. A letter is the same question, echo or answer as before, on another road, so P9 and the keepers' promises rest on the same reasoning. A letter names the starts of both its plants.
+[The manual](../spec/protocol.md#the-beat) has the rules. A letter is the same question, echo or answer as before, on another road, so P9 and the keepers' promises rest on the same reasoning. A letter names the starts of both its plants.
 
 | option | outcome |
 | --- | --- |

@@ -49,7 +49,7 @@ The machine was compiling throughout, and a plant got 0.8 to 1.5 of its two core
 | --- | --- | --- |
 | Admission below the floor | A look-up in each span, and a page for each concurrent run | 0.015 of a core at half the working day's rates, with no fetch |
 | Checking holds' keys again | 0.18 of a core, at the working day's rates | Not in the profile |
-| Reading lanes for orders | 0.08 of a core, in format 2 | 0.04 at half the rates, in [format 3](../crates/archive/README.md) |
+| Reading lanes for orders | 0.08 of a core, in format 2 | 0.04 at half the rates, in [format 3](../spec/archive-format.md) |
 | Recent parts | 69% of the eras' threads in the spike | 0.13 of a core at half the rates with only the limit on their number. The limit on time came after that profile. |
 | Struck values before a drop | 2,000 folds a second or more, or 0.3 of a core (inferred) | 0.07 at half the rates |
 | Whole reads of each archived byte for a drop, three simulated plants | Three | About one |

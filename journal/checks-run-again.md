@@ -17,7 +17,7 @@ A model ran these at 5b5de14, on six cores of a machine whose load was about 100
 ## A tablet without its reserve
 
 With the reserve taken out, a few seeds failed P1. The one that was traced, 968 of `disks`, hid no loss. The tablet had sealed in memory and restarted, so the pack was gone and its patches were
-back in the journal, as `docs/storage.md` says. No seed had reached that path, because the simulated disk always gave the reserve's room back.
+back in the journal, as `spec/storage.md` says. No seed had reached that path, because the simulated disk always gave the reserve's room back.
 Half of a tablet's full disks now take that room, and the tablet syncs, records and crashes meanwhile. P1 lets a restart lack just the tablet's own packs that were only in memory, and still demands
 each acknowledged patch and photo. 700 seeds of `disks` had 26 such starts, and lost nothing.
 
@@ -54,7 +54,7 @@ Seed 110002568 of `losses` failed `keepers` at 02da330, and the check was wrong.
 restored again 112 ms before the plant became ready. The check looked only at the last replacement. Seed 110024895 was alike. Now an image counts if the keeper ran on it, without the tick, during that start.
 
 Seeds 110013913 of `clones` and 110017365 of `leaving` did not converge. Two processes were left of the fleet, and each had retired plants while they were apart. When they met, those plants counted again, as
-`docs/protocol.md` says. The simulated operator did not retire them once more, as `docs/operating.md` tells it to. It now does that, once, and the tally counts it.
+`spec/protocol.md` says. The simulated operator did not retire them once more, as `docs/operating.md` tells it to. It now does that, once, and the tally counts it.
 
 Four more seeds failed, and were mended later.
 
@@ -83,7 +83,7 @@ Seeds 40000 to 40014 ran at c25219a with [the checker](../promises) brought up t
 | seed | check | cause | what it demands now |
 | --- | --- | --- | --- |
 | 40004, `slow-disks` | P8 `once` | The check did not know a plant's hold on half of a move. | The order is one hold, and names a component whose move, sent by a client, is marked as a piece. |
-| 40003, `wide` | P1 `durable`, `feed` | A running plant found wide damage, started again by itself and cut its log, as `docs/storage.md` says. It denied three bases before it was ready, and refused two older cursors. The check saw no new start. | The plant's log shows the cut, and each cut has a wide damage of its own. A basis is denied only until the plant is ready. A cursor is refused only across the cut. |
+| 40003, `wide` | P1 `durable`, `feed` | A running plant found wide damage, started again by itself and cut its log, as `spec/storage.md` says. It denied three bases before it was ready, and refused two older cursors. The check saw no new start. | The plant's log shows the cut, and each cut has a wide damage of its own. A basis is denied only until the plant is ready. A cursor is refused only across the cut. |
 | 40003, `wide` | P1 `photos`, `listings`, `uses` | The last reads were the first to meet the damage at another plant, which started again and was ready 2.5 s later. The check took its errors for missing photos and empty lists. | A plant that was dealt wide damage is asked again for up to 25 s. An error is never an empty list. |
 
 The kept records were judged again. 40004 holds, and fails if the pieces are unmarked or the hold names another component. In 40003, `durable` and `feed` hold. They fail without the damage or the cut,
@@ -103,7 +103,7 @@ Another model read those changes. Five were looser than the promise.
 | The simulator's `keepers` | An image on which a keeper had stopped before the start began, if it was replaced only later | The keeper ran on it during that start. |
 | The simulated operator's second retirement | Any two retirements at two plants, also if each had heard of the other | Neither had heard of the other's. A first try demanded that each still counted that plant. Seed 120000661 of `leaving` showed that a wiped one may not know it at all. |
 | The fault runs' `progress` | `catching-up` for a photo at a tablet | Only a plant says that. |
-| `once`, in the fault runs and the promises | Any number of holds for one half move. In the fault runs, also a rejected move or one into another assembly. | One hold for each accepted move that is a piece. That includes the assembly which a move leaves, as `docs/laws.md` has it. In the promises, each life of a plant writes it once. |
+| `once`, in the fault runs and the promises | Any number of holds for one half move. In the fault runs, also a rejected move or one into another assembly. | One hold for each accepted move that is a piece. That includes the assembly which a move leaves, as `spec/laws.md` has it. In the promises, each life of a plant writes it once. |
 | The promises' last reads | 25 s of any errors for each asker and phase, with no restart, and 404 for a photo | 25 s in all for a plant. Each error says `damaged`, or falls in a start of the plant's own. |
 
 The four seeds that had needed the first two still pass. Seeds 41001 to 41005 of the promises then ran at 17f1268, four of them `wide`. Two failed, through faults of the checks:

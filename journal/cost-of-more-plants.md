@@ -5,10 +5,10 @@ fixed rate, sent its ticks to each one itself, and [spaced them](tick-spacing.md
 
 | then | now |
 | --- | --- |
-| Four pings and pongs a second for each other plant | A link is [pinged only when it is silent](../docs/protocol.md#heartbeats), and less often in a larger fleet. |
+| Four pings and pongs a second for each other plant | A link is [pinged only when it is silent](../spec/protocol.md#heartbeats), and less often in a larger fleet. |
 | A gap of 1 ms between ticks for each other plant | [The wait follows the fleet's rate of ticks](tempo.md). |
 | Each plant sent its ticks to every other | [Relays carry them from site to site](relays-by-site.md). |
-| A late keeper was replaced every time | It is [replaced ever less often](../docs/protocol.md#keepers) while that does not help. |
+| A late keeper was replaced every time | It is [replaced ever less often](../spec/protocol.md#keepers) while that does not help. |
 
 The table below has not been measured again since. `fleet_cost.py` is in [experiments/growth](../experiments/growth/fleet_cost.py).
 

@@ -229,7 +229,7 @@ Every plant checks and stores all of the fleet's history, so its work grows with
 and past about 5,000 ticks a second a plant's cost grows with the fleet again.
 
 A fleet of 200 plants needs more than one machine to give fair times. [The journal](cost-of-more-plants.md) has runs of
-10 to 200 plants on one machine, from before [relays](../docs/protocol.md#sites-and-the-tree) and the present [heartbeats](../docs/protocol.md#heartbeats).
+10 to 200 plants on one machine, from before [relays](../spec/protocol.md#sites-and-the-tree) and the present [heartbeats](../spec/protocol.md#heartbeats).
 
 ## Other shapes of shift change
 

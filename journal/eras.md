@@ -4,7 +4,7 @@
 So a plant must keep only recent history, and read the rest from an archive that the fleet shares.
 
 A spike had shown that books sorted by part work. Two things had not been tried: look-ups below a floor, and a start from an era. This entry is about those. The formats are in
-[the archive's reference](../crates/archive/README.md) and [the store's](../crates/store/README.md#the-floor). [making-eras.md](making-eras.md) and [cold-reads.md](cold-reads.md) say how nodes use them.
+[the archive's reference](../spec/archive-format.md) and [the store's](../crates/store/README.md#the-floor). [making-eras.md](making-eras.md) and [cold-reads.md](cold-reads.md) say how nodes use them.
 
 These options lost before any code was written:
 

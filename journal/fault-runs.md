@@ -254,7 +254,7 @@ tick came after the fleet had gone quiet. That was not traced, and it did not co
 | 330920 | A plant could not start, since indexing its log's tail needed a damaged pack from before the checkpoint. | Fixed in 9c354e7 |
 | 388565 | A stranded tick's run was never tried again once its parent had been adopted. A later tick stayed deferred for good. | Fixed in a12259e |
 | 345999 | Plants asked for lost photos twice a second for ever. | Fixed in 6405f41 |
-| 15, such as 213966 and 510123 | A plant became ready without a copied order, and knew of no plant that had it. In the two that were traced, two wiped plants named only each other. | Fixed as a kind: a lost store is now [told apart from a new one](../docs/protocol.md#starting), and waits for an established plant. The scripted tests are in `founding::`. |
+| 15, such as 213966 and 510123 | A plant became ready without a copied order, and knew of no plant that had it. In the two that were traced, two wiped plants named only each other. | Fixed as a kind: a lost store is now [told apart from a new one](../spec/protocol.md#starting), and waits for an established plant. The scripted tests are in `founding::`. |
 | 395874, 475678 | The index and a pack were both damaged, and each repair needed the other. | Fixed: [the pack is mended without the index](delivering.md#the-index-and-a-pack-at-once) |
 | 443810, 572194 | A photo never reached a plant, after a plant and a tablet were wiped. In the first, a carrier seems to have let go when two plants had the pack and one had the photo. | Fixed: [three causes](delivering.md#photos) |
 | 409031 | After 14 lost disks, a carrier's syncs were still deferred after 23 minutes. | Fixed as a kind: a carrier's sync now succeeds once the plant has the suffix on its shelf. The seed no longer replays, so this is scripted. See [gone-for-good.md](gone-for-good.md). |

@@ -50,7 +50,7 @@ A plant that gets a log from another, as 39 of 40 do, met the target in two runs
 
 ## Tests
 
-Seeded tests change, add and cut every byte of every piece of five rows, and try each edge of each number. Each row that passes must pass the decoder with the same schema, and the writer must give the bytes that `docs/stencils.md` spells out.
+Seeded tests change, add and cut every byte of every piece of five rows, and try each edge of each number. Each row that passes must pass the decoder with the same schema, and the writer must give the bytes that `spec/stencils.md` spells out.
 The fuzz targets `seal` and `stencil` now compare each run's summary with the scan's.
 
 ## Folding and serving

@@ -1,7 +1,7 @@
 # The stored format
 
 Format version 1 can never change once history is written in it, so each choice here had to be right before there was a
-fleet to test it on. [docs/format.md](../docs/format.md) is the result.
+fleet to test it on. [spec/format.md](../spec/format.md) is the result.
 
 The figures are from `experiments/frame-sizes` (`cargo run --release`, and `--bin decoders`): one generated reference
 shift of 50,000 measurements, each run with one parent and one revision seen, zstd level 3. Sizes are exact. Times are from

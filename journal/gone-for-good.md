@@ -1,6 +1,6 @@
 # Showing a piece only when its whole is gone for good
 
-[docs/protocol.md](../docs/protocol.md#missing-causes) has the rules. [lost-causes.md](lost-causes.md) has the design that this replaced.
+[spec/protocol.md](../spec/protocol.md#missing-causes) has the rules. [lost-causes.md](lost-causes.md) has the design that this replaced.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Problem.** A plant that had been paused or cut off released parts that the fleet had long had on hold. No disk was lost, so keepers did not help.
 A release must be judged against every order that a majority held 5 s before, with no wall clock, and with no round trip of its own.
-[docs/protocol.md](../docs/protocol.md#being-in-touch) has the rule.
+[spec/protocol.md](../spec/protocol.md#being-in-touch) has the rule.
 
 ## What an echo carries
 

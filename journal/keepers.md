@@ -2,7 +2,7 @@
 
 **Problem.** An order must be on two plants before it is answered, and a plant that comes back with an old or empty disk
 must find every such order before it answers again. One dead neighbour should neither slow orders nor stop a restart.
-[docs/protocol.md](../docs/protocol.md#keepers) has the rule that came of it.
+[spec/protocol.md](../spec/protocol.md#keepers) has the rule that came of it.
 
 ## Why it is safe
 

@@ -40,7 +40,7 @@ Names with no serial number cost several bytes each, so a billion of those would
 
 ## A part that cannot be fetched
 
-One such part failed a tablet's whole list, so the tablet heard of no hold. The plant now names such parts, and the tablet asks for the rest, as it already did for [a list that has grown](../docs/protocol.md#a-list-that-has-grown).
+One such part failed a tablet's whole list, so the tablet heard of no hold. The plant now names such parts, and the tablet asks for the rest, as it already did for [a list that has grown](../spec/protocol.md#a-list-that-has-grown).
 A part that the tablet has been served before is not left out, since the tablet could then show half an order with no warning.
 
 ## Listings by status: not solved

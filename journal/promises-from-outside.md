@@ -61,7 +61,7 @@ Nothing was lost. [Both faults are mended](bugs/joining-plant-misjudges-its-site
 
 ### A start with no room for a new store
 
-In 71005 a plant was wiped, and started while its disk gave `ENOSPC`. It exited with status 1, and its next start was ready in 1.1 s. That is meant, and [the manual](../docs/storage.md#recovery-and-damage) now says so.
+In 71005 a plant was wiped, and started while its disk gave `ENOSPC`. It exited with status 1, and its next start was ready in 1.1 s. That is meant, and [the manual](../spec/storage.md#recovery-and-damage) now says so.
 The checker excuses it only for a node that has not served since its wipe.
 
 ### What was late

@@ -6,7 +6,7 @@ A model that wrote none of the product taught [the recorded check](../promises/R
 
 | alarm | the rule that the checker now has | planted beside it |
 | --- | --- | --- |
-| A `refused-value` flag was taken for a finding. | [A stand-in](../docs/laws.md) is no finding once it is withdrawn, or while it states a value that no binding plan fails. | A passing one that is shown. One that is hidden though its plan fails it, it states no value, it is `refused-file` or it is of schema 4. |
+| A `refused-value` flag was taken for a finding. | [A stand-in](../spec/laws.md) is no finding once it is withdrawn, or while it states a value that no binding plan fails. | A passing one that is shown. One that is hidden though its plan fails it, it states no value, it is `refused-file` or it is of schema 4. |
 | A wiped node refused `backup`. | The refusal must say that the node is catching up. The node must have a new disk, and must not have synced or given a reading since. | A refusal with the first disk, at a restored tablet, after a sync, at a ready plant or for another cause. A backup of an empty store that succeeds. |
 
 A trail shows no row marks, so the checker knows a stand-in by its code and schema. No client of the load sends those codes.

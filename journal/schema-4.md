@@ -4,7 +4,7 @@
 and short lists. They could not know that two tablets had loaded one file, or that a value came from another operation. And the readers dropped lots and
 heats, since the history had no place for them. The schema may rise only once before the next release, so the layout must also hold recalls by lot and by date.
 
-[entries.md](../docs/entries.md) has the bytes, and [laws.md](../docs/laws.md) the rules. This page has the reasons. Only the designs with numbers were built.
+[entries.md](../spec/entries.md) has the bytes, and [laws.md](../spec/laws.md) the rules. This page has the reasons. Only the designs with numbers were built.
 
 ## Every new run of patches is schema 4
 

@@ -1,6 +1,6 @@
 # A second verifier, from the documents alone
 
-An auditor who must trust one program has only moved the trust. `verifier/` tests whether docs/format.md, entries.md and
+An auditor who must trust one program has only moved the trust. `verifier/` tests whether spec/format.md, entries.md and
 laws.md say enough to replace that program. It was written in Python with no Rust source opened. Where the pages fell
 short, the answer came from running `twinlaw replay` on a file made to ask the question.
 

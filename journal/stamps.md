@@ -5,7 +5,7 @@ release, and never which person accepted the part. An auditor asks for the secon
 
 **Decision.** A person has a key, and the root or a registrar signs a warrant for it. A revision says which roles must stamp.
 A stamp only adds reasons to reject an order, so no rule of status changed. [The manual](../docs/stamps.md) has the tasks, and
-[stamp-laws.md](../docs/stamp-laws.md) has the bytes.
+[stamp-laws.md](../spec/stamp-laws.md) has the bytes.
 
 ## What a stamp vouches for
 

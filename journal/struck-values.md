@@ -18,7 +18,7 @@ measurement each entry stood for. Of those histories, 831 had a good part at som
 | option | released on a struck value | released on a redated sheet | held a good part |
 | --- | --- | --- | --- |
 | The tablet's comparison alone | 350 | 18 | 0 |
-| **[The rule](../docs/struck-values.md#the-rule)** | **0** | **2** | **269** |
+| **[The rule](../spec/struck-values.md#the-rule)** | **0** | **2** | **269** |
 | The rule, but it spares what the void's plant already had | 104 | 11 | 141 |
 | It ignores withdrawals | 42 | 4 | 257 |
 | `--again` counts at a tablet that lacks the strike | 33 | 2 | 202 |

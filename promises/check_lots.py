@@ -60,7 +60,7 @@ def holds(judge: Judge) -> None:
     begun |= {it["id"]: it["having"] for it in renewals(effects)}
     ended = {id_ for step in effects for id_ in step["out"].get("recalls", [])}
     ended |= {step["recall"] for step in effects if "ended" in step}
-    # docs/laws.md: before a release, the steps of that very order count too, though it is then rejected.
+    # spec/laws.md: before a release, the steps of that very order count too, though it is then rejected.
     releasing = (order["steps"] for order in judge.record.of("order") if order["steps"][-1]["kind"] == "release")
     stated = {step["part"]: step["fields"] for steps in releasing for step in steps if "fields" in step}
     for part, state in (item for item in judge.last.items() if item[0] != RECALLS):

@@ -70,7 +70,7 @@ def may_lack_the_decree(
 
 
 def finalised_laws(judge: Judge) -> None:
-    """docs/laws.md: the fleet is finalised, so only a wiped tablet that has yet to get the decree goes by the earlier laws."""
+    """spec/laws.md: the fleet is finalised, so only a wiped tablet that has yet to get the decree goes by the earlier laws."""
     calls = [it for it in judge.record.answered("read") if not it.get("chose_laws")]
     calls += [it for it in judge.record.of("export") if it.get("laws")]
     proofs = [it for it in calls if it["laws"] == LAWS]

@@ -108,14 +108,14 @@ def halved_moves(judge: Judge, part: str, assembly: str) -> set[str]:
         installs = {it["id"] for it in lane.effects(lane.all) if it["kind"] == "install" and it["assembly"] == assembly}
         for n in (n for n in bits(lane.kinds["accepted"] & lane.pieces) if lane.lines[n]["key"] in keys):
             for move in (step for step in lane.steps[n] if step["part"] == part and "assembly" in step):
-                # docs/laws.md: a move is also written to the assembly of each install that it replaces.
+                # spec/laws.md: a move is also written to the assembly of each install that it replaces.
                 if assembly in (move["assembly"], lane.part) or installs & set(move["out"]["replaces"]):
                     halves.add(lane.lines[n]["order"])
     return halves
 
 
 def half_moves(judge: Judge) -> None:
-    """docs/protocol.md: a plant holds the assembly of half a move. Each such move explains one hold, once in each life."""
+    """spec/protocol.md: a plant holds the assembly of half a move. Each such move explains one hold, once in each life."""
     keys, written = defaultdict(set), Counter[tuple[str, str]]()
     for assembly, lane in judge.lanes.items():
         for n, steps in lane.steps.items():

@@ -105,7 +105,7 @@ def errors(judge: Judge) -> None:
 
 
 def asked_again(judge: Judge) -> None:
-    """docs/storage.md: a read of a damaged pack fails until that is mended. Any other error needs the plant's own start."""
+    """spec/storage.md: a read of a damaged pack fails until that is mended. Any other error needs the plant's own start."""
     judge.cases["asked again"] += 1
     for call in judge.record.of("asked-again"):
         starts = judge.losses.restarts(call["node"])
@@ -135,7 +135,7 @@ def service(judge: Judge) -> None:
 
 
 def is_failed_start(judge: Judge, crash: Json) -> bool:
-    """docs/storage.md: a start fails if its disk does, or has no room for a new store. A serving node must stay up."""
+    """spec/storage.md: a start fails if its disk does, or has no room for a new store. A serving node must stay up."""
     node, started = crash["node"], crash["started"]
     servings = [it["t"] for it in judge.record.of("serving") if it["node"] == node and it["t"] < crash["t"]]
     served = max(servings, default=0)

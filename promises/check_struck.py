@@ -1,4 +1,4 @@
-"""docs/struck-values.md: plants hold exactly the parts that need a file's value which is not known to be a retest.
+"""spec/struck-values.md: plants hold exactly the parts that need a file's value which is not known to be a retest.
 
 The load strikes a file's values only by their ids, and each file has one row.
 """

@@ -1,4 +1,4 @@
-"""docs/tables.md: a table has the rows that the laws give at its frontier, those of archived parts too."""
+"""spec/tables.md: a table has the rows that the laws give at its frontier, those of archived parts too."""
 
 from checking import Judge, place
 from laws import State, stands

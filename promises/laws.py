@@ -1,4 +1,4 @@
-"""Laws 5 and 6, written from docs/laws.md alone: what a set of one lane's entries must read as.
+"""Laws 5 and 6, written from spec/laws.md alone: what a set of one lane's entries must read as.
 
 Every receipt here is made under laws 5. Copies of a repeated call are known by their `source`, and call marks give only
 generations. No dated value of the load follows a rework, a gauge's void or the end of a release, and none is a further

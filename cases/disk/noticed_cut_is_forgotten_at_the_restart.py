@@ -2,7 +2,7 @@
 
 The plant notices, fails the call and restarts by itself.
 
-Right, by docs/storage.md: it then "reports the loss". With CONTROL=1 the file is only truncated to the same size.
+Right, by spec/storage.md: it then "reports the loss". With CONTROL=1 the file is only truncated to the same size.
 """
 
 import os

@@ -1,6 +1,6 @@
 """In a lane with over 32 reworks, a value from before a failure must not answer its rework.
 
-See "What a tablet records" in docs/laws.md. 33 samples fail and are to be reworked. All are measured again. Then a
+See "What a tablet records" in spec/laws.md. 33 samples fail and are to be reworked. All are measured again. Then a
 value of the last sample from years ago is loaded. That rework no longer waits, but the old value must not go on in the
 open run, which lists it. The new value of that sample is withdrawn.
 

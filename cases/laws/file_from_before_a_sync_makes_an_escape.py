@@ -1,6 +1,6 @@
 """A value that was taken after a new revision must make no escape, even if its tablet syncs only to load the file.
 
-See "Releases" in docs/laws.md. Every clock is right. P is released, and then revised to wider limits. A machine measures it within
+See "Releases" in spec/laws.md. Every clock is right. P is released, and then revised to wider limits. A machine measures it within
 those and outside the old ones. Then the tablet syncs and loads the dated file. It heard of the revision after the value's date, and
 only the order's age at the plant tells this from late_value_outlives_a_slow_revision.py.
 

@@ -1,6 +1,6 @@
 """A looser revision must not clear a value that fails the plan that the part was released under, if it is recorded afterwards.
 
-See the corrections of laws 3 in docs/laws.md. P and Q are released under revision A (up to 10.05), and then
+See the corrections of laws 3 in spec/laws.md. P and Q are released under revision A (up to 10.05), and then
 get revision B (up to 12). The tablet syncs. Then it loads a value of 11 for P that is dated before the release, and corrects the
 value that Q was released on to 11. Both values are from before the release ended, so A binds them.
 

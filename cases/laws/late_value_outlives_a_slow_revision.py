@@ -1,6 +1,6 @@
 """A slow clock at the plant that ends a release must not clear a value from before that end.
 
-See "What a tablet records" in docs/laws.md. P was released two hours ago under revision A (up to 10.05).
+See "What a tablet records" in spec/laws.md. P was released two hours ago under revision A (up to 10.05).
 Ten minutes ago a machine measured 11 and wrote a dated file. Now a plant whose clock is an hour slow gives P revision B (up to 12),
 which ends the release. The tablet syncs and loads the value. Its date is after the end's receipt, so only B binds it.
 

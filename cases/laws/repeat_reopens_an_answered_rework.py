@@ -4,7 +4,7 @@ P is reworked, and Q's gauge is voided. One keyed call measures both again,
 and both are released. The tablet is restored from before those orders, and the client repeats the call offline. The new copies saw
 neither order, and the laws take the worst of the copies.
 
-Right: both stay released. Wrong: both are escapes. This follows docs/laws.md to the letter. With CONTROL=1 the tablet syncs first.
+Right: both stay released. Wrong: both are escapes. This follows spec/laws.md to the letter. With CONTROL=1 the tablet syncs first.
 """
 
 from _repeats import CONTROL, agreed, backup, call, restore

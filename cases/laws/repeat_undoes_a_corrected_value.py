@@ -1,6 +1,6 @@
 """Keyed calls that are repeated after a restore bring back a value that had been corrected.
 
-See "A repeated correction undoes no later work" in docs/laws.md. Three keyed calls record 10.00, correct it
+See "A repeated correction undoes no later work" in spec/laws.md. Three keyed calls record 10.00, correct it
 to 10.04, and give it the verdict `pass`. The tablet is restored, does other work, and gets all three again, with the id that it now gives
 for the measurement. The value's second fix is spent, and the verdict's is not. So the second copy stands for both, with no fix of its value.
 

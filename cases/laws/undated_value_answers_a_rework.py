@@ -1,6 +1,6 @@
 """An earlier value that has no date must not answer a rework.
 
-See `at` in docs/laws.md. A sample fails and is to be reworked. Nobody measures it again. The tablet syncs, and then
+See `at` in spec/laws.md. A sample fails and is to be reworked. Nobody measures it again. The tablet syncs, and then
 loads a passing value with the `at` of `unknown`, which is for "an earlier value that has no date". Such a value follows no void, no end
 of a recall and no end of a release, but its run lists the rework. `twinlaw record` refuses such a value, and the API does not.
 

@@ -1,6 +1,6 @@
 """After a revocation, a slow clock at a plant lets a value count that only the revoked plant's end of a recall allowed.
 
-See "No clock at a plant can bring an old value back" in docs/laws.md. South ends a recall while the gauge
+See "No clock at a plant can bring an old value back" in spec/laws.md. South ends a recall while the gauge
 is still bad, and a tablet that has heard of that measures P with it. Later north, whose clock is a minute slow, ends the recall
 too. South is revoked with nothing trusted. North's end has the earlier date, so nothing is written.
 

@@ -1,4 +1,4 @@
-"""Writes a tablet's shifts by the rules of docs/format.md, as another program might. It needs `openssl`."""
+"""Writes a tablet's shifts by the rules of spec/format.md, as another program might. It needs `openssl`."""
 
 import hashlib
 import json

@@ -7,7 +7,7 @@ their old ids. Each counted twice. So did a delivered patch, if a snapshot hid i
 
 **Cause.** An id covers the lost bytes, so the later patches cannot keep theirs, and no entry said that one patch stands for another.
 
-**Fix.** A moved run has a [move mark](../../docs/laws.md#repeated-calls), with the nonce and the height that it was first saved with. The journal keeps those in each record that
+**Fix.** A moved run has a [move mark](../../spec/laws.md#repeated-calls), with the nonce and the height that it was first saved with. The journal keeps those in each record that
 continues a run. Laws 3 then take both for copies, by the test that they had for keyed calls of laws 2. The schema is the same.
 
 The run gets a new nonce, or an old `untag` would remove a later tag that now has a lower height. A moved fix lists the one that it replaces, or the old copy of that would win by its height.

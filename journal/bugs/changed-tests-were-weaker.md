@@ -15,7 +15,7 @@
 **A cost that no test showed.** If the last plant retired the others together and one returns empty, that last plant also stops releasing until they are retired again.
 That is [an earlier bug's](repaired-plant-brings-back-closed-ones.md) own history. The test now says so.
 
-**The outside checker's laws were out of date.** They knew no [late copies](repeat-reopens-an-answered-rework.md), and faulted 203 readings in a run of the theme `again`. They were rewritten from `docs/laws.md`, and then agreed with that whole run.
+**The outside checker's laws were out of date.** They knew no [late copies](repeat-reopens-an-answered-rework.md), and faulted 203 readings in a run of the theme `again`. They were rewritten from `spec/laws.md`, and then agreed with that whole run.
 
 **Deleted scripts.** Each of the 15 that were deleted up to 2224d2a has a test that fails at f969615. The script `level_sync_takes_more_round_trips` was only a seed, and seeds have been dealt anew,
 so only the journal ties it to its test.

@@ -12,7 +12,7 @@ The seeds below mean these runs only at 7f7db13, where the first two fixes were 
 
 ## The operator did not drop a part that held back a list
 
-**Seed** 130091663. A tablet's syncs went on failing, since [its list had grown](../../docs/protocol.md#a-list-that-has-grown) and it showed a run of a stranded shift. The guarantees list that wait.
+**Seed** 130091663. A tablet's syncs went on failing, since [its list had grown](../../spec/protocol.md#a-list-that-has-grown) and it showed a run of a stranded shift. The guarantees list that wait.
 
 **Cause.** The simulated operator dropped such a part only in `converge`, which had nothing to wait for. `give_up_orphans` then demanded that every sync succeeds.
 

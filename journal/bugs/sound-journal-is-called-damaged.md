@@ -6,7 +6,7 @@ It was a false alarm, and lost nothing.
 
 **How it showed.** A bit was flipped in `end-of-journal`, and the tablet recorded nothing more. `verify` said that its journal "is damaged past repair".
 
-**Cause.** `verify` reads the journal as the next start would. With no sound note, a start takes about one sound end in 250 for a [possible loss](../../docs/storage.md#recovery-and-damage).
+**Cause.** `verify` reads the journal as the next start would. With no sound note, a start takes about one sound end in 250 for a [possible loss](../../spec/storage.md#recovery-and-damage).
 `verify` words that as a certain one. And the running tablet knows its journal's end, but does not write the note again until its next batch.
 
 **Fix.** A running tablet writes the note again before `verify` reads the journal. On a stopped one, the message says that the journal *may be* damaged.

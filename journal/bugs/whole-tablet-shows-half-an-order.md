@@ -6,7 +6,7 @@
 
 **Cause.** Any whole-history peer was taken to complete every tick, even one that lacked a run which the tablet had fetched without its pack.
 
-**Fix.** While the tablet has such a run, it [withholds](../../docs/protocol.md#from-a-list-to-everything) the parts outside its old list, and its sync fails. The rule is in the reads, so it does not matter who brought the other lanes.
+**Fix.** While the tablet has such a run, it [withholds](../../spec/protocol.md#from-a-list-to-everything) the parts outside its old list, and its sync fails. The rule is in the reads, so it does not matter who brought the other lanes.
 Going back to a list does not lift it.
 
 **What failed.** The first mend only listed those parts as `unsynced`, and their readings still said `released`. The second let a frontier with no loose lanes be read. But the tablet's own pack can rest on the fetched run, and then the chains name it.

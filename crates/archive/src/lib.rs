@@ -4,7 +4,7 @@
 //! that era and all before it through [`Eras`]. Such a read never waits for a [`Place`]: it gives [`Cold`], which names
 //! the blocks that it lacks. [`Blocks::fetch`] gets those and checks them, and the caller tries again.
 //!
-//! `README.md` gives the objects to the byte.
+//! `spec/archive-format.md` gives the objects to the byte.
 
 mod addresses;
 mod archive;

@@ -8,7 +8,7 @@ use twinlaw_history::{Hash, Height, Position, cbor_struct};
 /// How many heads of a lane a directory keeps.
 const HEADS_MAX: usize = 4;
 
-/// A key's first byte. `README.md` gives the rest of each key, and its value.
+/// A key's first byte. `spec/archive-format.md` gives the rest of each key, and its value.
 pub(crate) mod topic {
     pub const ADOPTION: u8 = b'a';
     pub const ERA: u8 = b'e';

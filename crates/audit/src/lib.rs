@@ -1,7 +1,7 @@
 //! Lets an auditor replay a part with no node, trusting only the fleet's id. There is no I/O here.
 //!
 //! [`write_export`] makes a file, [`Dossier::open`] checks everything in one, and a [`View`] reads and explains one of
-//! its lanes at a basis. `docs/format.md` gives the file's layout and rules.
+//! its lanes at a basis. `spec/format.md` gives the file's layout and rules.
 
 mod contents;
 mod dossier;

@@ -1,7 +1,7 @@
 //! The one protocol that any two nodes speak: compare, offer, admit, acknowledge.
 //!
 //! [`Exchange`] has no sockets, threads or clock. Its driver feeds it link events, the time and the results of
-//! jobs, and carries out what [`Exchange::poll`] returns. `docs/protocol.md` describes the conversation.
+//! jobs, and carries out what [`Exchange::poll`] returns. `spec/protocol.md` describes the conversation.
 //!
 //! It is made of *parts*. Each is a struct with private fields, which is handed the time, the links and the outbox as a
 //! `Node`. A part may be lent another to read, but never changes one. Only `wiring` can reach them all, and it routes

@@ -1,4 +1,4 @@
-//! What two nodes say to each other. `docs/protocol.md` describes the conversation.
+//! What two nodes say to each other. `spec/protocol.md` describes the conversation.
 
 use crate::spread::Route;
 use crate::spread::holders::Cover;

@@ -5,7 +5,7 @@
 //! - The ordered law is [`judge`], and [`Rejudge`] holds stored receipts to it.
 //! - JSON goes out through [`reading`] and [`trail`], and tables through [`rows`].
 //!
-//! `docs/laws.md` and `docs/stamp-laws.md` give every rule and every schema.
+//! `spec/laws.md` and `spec/stamp-laws.md` give every rule and every schema.
 
 mod ancestry;
 mod deep;

@@ -1,4 +1,4 @@
-//! Writes [rows](twinlaw_laws::rows) as Parquet or CSV. `docs/tables.md` describes the columns.
+//! Writes [rows](twinlaw_laws::rows) as Parquet or CSV. `spec/tables.md` describes the columns.
 //!
 //! Any number of threads can fill [`Rows`] and encode a [`Group`] of them. Only the last step, [`File::append`], takes turns.
 

@@ -19,7 +19,7 @@ macro_rules! records {
 }
 
 records! {
-    /// A part's state. `docs/laws.md` gives the rule for each field.
+    /// A part's state. `spec/laws.md` gives the rule for each field.
     pub struct Reading {
         pub part: String,
         pub status: PartStatus,

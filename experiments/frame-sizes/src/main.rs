@@ -67,7 +67,7 @@ fn compress(items: &[Vec<u8>]) -> Vec<u8> {
     if compressed.len() < raw.len() - raw.len() / 8 { compressed } else { raw }
 }
 
-/// A pack as `docs/format.md` lays it out, with a blank signature.
+/// A pack as `spec/format.md` lays it out, with a blank signature.
 fn pack(runs: &[Run], target_bytes: usize, with_writer: bool) -> Vec<u8> {
     let items: Vec<_> = runs.iter().map(|run| item(run, with_writer)).collect();
     let leaves = merkle::nodes(runs.iter().map(|run| merkle::leaf(&(0_u64, run.last().id).to_cbor())));

@@ -1,1 +1,1 @@
-"""Bytes, hashes, signatures and proofs, as docs/format.md and docs/entries.md give them."""
+"""Bytes, hashes, signatures and proofs, as spec/format.md and spec/entries.md give them."""

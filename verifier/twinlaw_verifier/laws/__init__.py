@@ -1,1 +1,1 @@
-"""What history means, as docs/laws.md gives it. Everything is worked out afresh from sets."""
+"""What history means, as spec/laws.md gives it. Everything is worked out afresh from sets."""

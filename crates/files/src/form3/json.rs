@@ -1,4 +1,4 @@
-//! The parts of a reading and of a trail that Form 3 shows. `docs/laws.md` has their schemas.
+//! The parts of a reading and of a trail that Form 3 shows. `spec/laws.md` has their schemas.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 

@@ -1,6 +1,6 @@
 //! The entries of a run: patches, submissions, receipts and joins, and the plans that they cite.
 //!
-//! `docs/entries.md` gives every layout to the byte. Decoding checks everything that makes an entry well formed.
+//! `spec/entries.md` gives every layout to the byte. Decoding checks everything that makes an entry well formed.
 //! Encoding checks nothing, so whoever builds an entry from users' input keeps to [`limits`] first.
 
 mod decimal;

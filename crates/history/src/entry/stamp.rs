@@ -1,4 +1,4 @@
-//! A person's signed word about one part, and a revision's list of the words that it needs. `docs/stamp-laws.md` has the layouts.
+//! A person's signed word about one part, and a revision's list of the words that it needs. `spec/stamp-laws.md` has the layouts.
 
 use super::limits::{MAX_NEED_BYTES, MAX_NEEDS, MAX_ROLE_BYTES};
 use super::record::{owned_name, set};

@@ -63,7 +63,7 @@ words! {
         5 ReworkVerified "rework-verified",
     }
 
-    /// Why an order was rejected. `docs/laws.md` says when each applies.
+    /// Why an order was rejected. `spec/laws.md` says when each applies.
     Reason, "a known reason" {
         0 Changed "changed",
         1 NoSuchHold "no-such-hold",

@@ -1,4 +1,4 @@
-//! Checking Ed25519 signatures by the rule in `docs/format.md`. Batch and lax checks accept other signatures, which
+//! Checking Ed25519 signatures by the rule in `spec/format.md`. Batch and lax checks accept other signatures, which
 //! could split the history.
 
 mod field;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::*;
 
-/// The trie as `docs/format.md` words it.
+/// The trie as `spec/format.md` words it.
 fn model(leaves: &BTreeMap<String, Vec<u8>>, prefix: &str) -> [u8; 32] {
     let under: Vec<_> = leaves.iter().filter(|(key, _)| key.starts_with(prefix)).collect();
     let content: Vec<u8> = match prefix.len() {

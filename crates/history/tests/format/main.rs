@@ -1,4 +1,4 @@
-//! Holds format version 1 to `docs/format.md`, against outside implementations and slow models where there are any.
+//! Holds format version 1 to `spec/format.md`, against outside implementations and slow models where there are any.
 
 mod cbor;
 mod enrolments;

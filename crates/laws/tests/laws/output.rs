@@ -14,9 +14,9 @@ fn the_documented_example_keeps_its_bytes() {
     tablet.patch(with(with(measure("2.010"), "gauge", "G-3"), "by", "ana"));
     plant.learn(&tablet);
     plant.reject(release(), Reason::OpenFinding);
-    let docs = include_str!("../../../../docs/laws.md");
+    let docs = include_str!("../../../../spec/laws.md");
     for block in [format!("{}\n", String::from_utf8(plant.reading_bytes(P)).unwrap()), trail_of(&plant)] {
-        assert!(docs.contains(&format!("```json\n{block}```")), "docs/laws.md lacks:\n{block}");
+        assert!(docs.contains(&format!("```json\n{block}```")), "spec/laws.md lacks:\n{block}");
     }
 }
 

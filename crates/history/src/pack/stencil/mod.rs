@@ -5,7 +5,7 @@
 //! has the usual piece and number for each slot. So the frame stores little but how its rows differ from their lines.
 //!
 //! Expanding gives the frame's raw bytes, which are then hashed like any others, and scanned unless the [`checker`] passes them.
-//! `docs/stencils.md` has the layout.
+//! `spec/stencils.md` has the layout.
 
 mod cells;
 mod chapter;

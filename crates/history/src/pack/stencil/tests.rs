@@ -42,7 +42,7 @@ fn a_column_reads_as_it_was_written_in_every_mode() {
 /// A piece's bytes, its code, and the number after it.
 type Cell = (Vec<u8>, u8, i64);
 
-/// A row as `docs/stencils.md` spells it out.
+/// A row as `spec/stencils.md` spells it out.
 fn spelled_out(row: &[Cell]) -> Vec<u8> {
     let cell = |(bytes, code, number): &Cell| {
         let second = number.wrapping_add(row[0].2.div_euclid(1_000)).rem_euclid(DAY_S);

@@ -1,4 +1,4 @@
-//! A lane's stamps, and what its revisions need of them. `docs/stamp-laws.md` has the rules.
+//! A lane's stamps, and what its revisions need of them. `spec/stamp-laws.md` has the rules.
 //!
 //! - Folding checks no signature. A stamp is checked when a step asks for it, so a lane with no needs pays nothing.
 //! - Nothing here changes a status. A withdrawal works through an ordinary hold.

@@ -1,7 +1,7 @@
 //! The hold that a part is owed if it rests on a file's value that may be a struck one again.
 //!
 //! A void strikes an id, so by the laws a second load of the same row makes up for it. Nothing here changes a reading: plants
-//! write and lift ordinary holds. `docs/struck-values.md` has the rule.
+//! write and lift ordinary holds. `spec/struck-values.md` has the rule.
 //!
 //! - The steps follow from the lane alone, so all plants agree on them once they hold the same entries.
 //! - A lane that has been given its steps is owed no more.
