@@ -44,7 +44,7 @@ Another model read those changes to the checks, and tightened three.
 
 | check | what it had let pass | what it demands now |
 | --- | --- | --- |
-| P8, `busy` | Any slowed node, or any parted plant | The plant is slowed, or faults leave it no quorum of its keepers. `docs/limits.md` had left out that slow keepers cause `busy`. |
+| P8, `busy` | Any slowed node, or any parted plant | The plant is slowed, or faults leave it no quorum of its keepers. `spec/limits.md` had left out that slow keepers cause `busy`. |
 | P1, a seal in memory | The loss of a pack that was on the disk, if it was first seen beside one in memory. The loss of a patch that was shown and never acknowledged. | A copy of the disk lacked the pack, and the tablet shows all of it after the start. |
 | `keys` | After one unanswered repeat, any new ids in every later life. A mix of two savings in one part. A saving on a disk that had already said `repeated`. | Each unanswered repeat explains one new set of ids in a part. A disk always gives the ids that it first gave. |
 

@@ -1,7 +1,7 @@
 # Earlier figures
 
 The manual once had five pages of figures, from eight commits and from machines under very different loads. A reader could not tell which were still true. It now gives only
-what was [measured again at one commit](../docs/benchmarks.md). The rest is here, as it was written then, so "now" and "today" below mean `070532d` or earlier, and about `6f8fe24` for whole work lists. The commands still run.
+what was [measured again at one commit](../contributing/benchmarks.md). The rest is here, as it was written then, so "now" and "today" below mean `070532d` or earlier, and about `6f8fe24` for whole work lists. The commands still run.
 
 ## One node
 
@@ -96,7 +96,7 @@ which changes 6,500 lanes a second. `pairs` ran `plant_import --cores A,B --held
 these three were in memory, so no disk hid the cost.
 
 **During a flat-out import, an escape takes longer than a second.** That import changes 110,000 lanes a second, and the feed can
-judge about 40,000. It [stands back](../docs/api.md#hearing-of-an-escape), and catches up afterwards.
+judge about 40,000. It [stands back](../spec/api.md#the-feed), and catches up afterwards.
 
 With busy lanes, in `twinlaw fleet --plants 1 --tablets 100 --idle-tablets 1 --parts 20000 --zipf 1.1 --order-rate 4000 --duration-s 60`,
 the longest of 90 escapes took 0.11 to 0.79 s (`feed DIR 90`, four runs, at load averages up to 500). Meanwhile 200 readings a second,
@@ -551,7 +551,7 @@ The median plant took 0.62 of a core. The largest was short of processor time, a
 twinlaw fleet plan --hosts hosts.txt --output plan.json --reference --thorough-plants 0
 ```
 
-Then `run` and `report`, as in [fleet.md](../docs/fleet.md), which also defines the figures.
+Then `run` and `report`, as in [fleet.md](../contributing/fleet.md), which also defines the figures.
 
 - Each plant had a virtual machine with 2 cores and 1 Gbit/s, at eight sites 12 to 210 ms apart. That machine also ran the plant's load
   generator and a network tunnel, which took 0.3 to 0.5 of a core. The tablets shared 18 machines, each with 4 cores and 200 Mbit/s.
@@ -632,13 +632,13 @@ One plant of that run was stopped before the last check, which restarts it.
 
 | target | cause |
 | --- | --- |
-| Catch-up | Late in the shift change a work list has up to 400,000 entries. The plant spends [about 90 ms](../docs/benchmarks.md#a-whole-work-list) on a typical one, mostly reading runs that lie far apart in its log. The tablet spends over twice that on hashes, signatures and page faults, and the slowest tablets' machines take more than twice as long again. |
+| Catch-up | Late in the shift change a work list has up to 400,000 entries. The plant spends [about 90 ms](../contributing/benchmarks.md#a-whole-work-list) on a typical one, mostly reading runs that lie far apart in its log. The tablet spends over twice that on hashes, signatures and page faults, and the slowest tablets' machines take more than twice as long again. |
 | Receipts, holds and saving | An order waits about 16 ms for [others to share its tick](tempo.md), and a shorter wait makes more ticks for every plant. The tail has not been traced to one cause. It includes waiting for the commit lock behind a shift's fsync, and machines that lose time to their hosts. |
 | The storm | Every machine is full, and [moving the bytes costs more than checking them](scheduler.md#what-would-help-next). Version 0.1.0 kept receipts and holds quicker by taking nearly twice as long. |
 | Converging after a split | Each plant on the smaller side checks [about 100,000 ticks and 600 shifts](relays-by-site.md#a-backlog-crosses-to-a-site-once) with both cores full. |
 | Catch-up after a power loss | The long waits are for the work lists of 7 to 23 tablets, which came just after the largest plant's restart. It should have referred them to its mates. [The likely cause](bugs/restarted-plant-does-not-refer.md) is fixed, and the run has not been repeated. |
 | Capacity | The largest plant runs out of processor time. [An order's cost](order-cost.md) has no one large part, and loading its lanes is the largest. |
-| [Replaying 500,000 orders, or a million runs](../docs/benchmarks.md#replaying-an-export) | The last stretch of receipts can be judged only after one thread has folded all that came before it. |
+| [Replaying 500,000 orders, or a million runs](../contributing/benchmarks.md#replaying-an-export) | The last stretch of receipts can be judged only after one thread has folded all that came before it. |
 
 Two runs are lacking. The fleet has not been spread over 1,000 machines, and 200 plants have not been run on `34ff9bd` or since. [An older one](earlier-figures.md#200-plants) was not sound.
 

@@ -101,7 +101,7 @@ Three figures are worse than planned:
 - **Writing an era takes about twelve times its size in memory,** since its runs are sorted there: 400 MB for 32 MiB of ticks. Eras of 256 MiB need that sort on disk.
 - **Import with a floor is up to 1.7 times slower** when most lanes are old. Each lane asks each name set, and then a directory.
 
-[The manual](../docs/archive.md#what-still-grows) says what still grows.
+[The manual](../spec/archive.md#what-still-grows) says what still grows.
 
 ## What remains
 

@@ -1,7 +1,7 @@
 # What an export carries
 
 An auditor has one file and the fleet's id, and trusts no plant. Runs already prove their writers. The questions were what
-else the file must prove, and how much that may cost. [docs/guides/auditor.md](../docs/guides/auditor.md) is the result.
+else the file must prove, and how much that may cost. [docs/auditing.md](../docs/auditing.md) is the result.
 
 ## Whole lanes, whatever the basis
 

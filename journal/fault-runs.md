@@ -1,7 +1,7 @@
 # Checking real processes from outside
 
 The simulator shares the product's code and its authors' assumptions. This check shares neither: it was written from
-the documents, with the binary as a black box. [docs/faults.md](../docs/faults.md) is its manual.
+the documents, with the binary as a black box. [contributing/faults.md](../contributing/faults.md) is its manual.
 
 ## Decisions
 
@@ -236,7 +236,7 @@ The faults of the runs after 440e1fa are in [simulator.md](simulator.md#what-the
 | 4159661 | The core's own thread read the disk, to compare a carried run with its twin in the log. Fixed in fce6444. |
 
 At d40880f, 11 of 12 fault runs held: ten from seed 30000, and two from 30100 with `--theme crowd`. In 30009 one of three plants waited for a
-keeper that was in trouble, which looks like [the limit for three plants](../docs/guarantees.md#a-dead-neighbour). Seed 561255 stopped failing at that commit
+keeper that was in trouble, which looks like [the limit for three plants](../spec/assumptions.md#a-dead-neighbour). Seed 561255 stopped failing at that commit
 with no fix aimed at it, and was traced later (see the last row below).
 
 All nine planted bugs were caught at 6a0edef, the rarest in 4 seeds of 2,000. All twenty were caught at about a201f01, the rarest within 715 seeds.

@@ -1,7 +1,7 @@
 # Import through the socket
 
 The store alone had been timed, but not a whole plant with TLS, the protocol and its threads on the same core.
-`crates/fleet/examples/plant_import` does that. [The current figures](../docs/benchmarks.md#import) are in the manual.
+`crates/fleet/examples/plant_import` does that. [The current figures](../contributing/benchmarks.md#import) are in the manual.
 
 ## One core: little was left to find
 

@@ -1,6 +1,6 @@
 # Why the promises end where they do
 
-[The guarantees](../docs/guarantees.md#what-they-assume) list the cases in which a promise does not hold. Each was
+[The guarantees](../spec/assumptions.md#what-they-assume) list the cases in which a promise does not hold. Each was
 accepted only because the node cannot tell the case from another in which it must act as it does. This entry keeps those
 arguments, so that nobody tries again to close a gap that cannot be closed.
 

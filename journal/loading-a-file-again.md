@@ -10,7 +10,7 @@ No guess tells those apart.
 ## The design
 
 The tablet goes by two facts, and otherwise refuses. It remembers each text that it has loaded, and each load marks its runs in the history.
-[The manual](../docs/files.md#loading-a-file-again) has the rules. The comparison and the write share the journal's lock, so the command needs no lock of its own.
+[The manual](../spec/files.md#loading-a-file-again) has the rules. The comparison and the write share the journal's lock, so the command needs no lock of its own.
 
 | question | chosen | other options, which were reasoned about and not built |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Making eras, dropping, and starting from an era
 
 **Problem.** [The archive and the floor](eras.md) existed, but nothing said who writes an era, when a plant may drop its log, or how a plant far behind goes on. Any plant may be dead, wiped,
-restored or cloned, and any place may be dead or may lie. [The protocol](../spec/protocol.md#eras) has the rules, and [archive.md](../docs/archive.md) is the manual.
+restored or cloned, and any place may be dead or may lie. [The protocol](../spec/protocol.md#eras) has the rules, and [archive.md](../spec/archive.md) is the manual.
 
 ## Decisions
 

@@ -4,7 +4,7 @@
 
 Plants would take hours to make 10,000 eras, so the example `aged_archive` writes them with the same code in six minutes. Each has 100 parts, and is some 600 times smaller than a real one.
 So the trees are shallower than a real fleet's, where each further level costs a round trip. A billion real parts would take days, so the name sets only claim them, with one serial in a hundred unused.
-[The benchmark](../docs/benchmarks.md#an-old-archive) rebuilds a fleet from that archive. Its first run found [a deadlock](bugs/no-signer-is-left.md).
+[The benchmark](../contributing/benchmarks.md#an-old-archive) rebuilds a fleet from that archive. Its first run found [a deadlock](bugs/no-signer-is-left.md).
 
 ## Runs
 

@@ -20,7 +20,7 @@ the tests and ran it against a real plant before changing anything.
 
 There were three mistakes. Limits counted things and not bytes. They were on a link, and links are free. And a slot went
 to whoever came first, for as long as they liked. So limits are now on the key and in bytes, and a tablet's fetch that
-waits for its sender gives up its slot after a second. `docs/limits.md` has the numbers.
+waits for its sender gives up its slot after a second. `spec/limits.md` has the numbers.
 
 Two more came from reading alone. Admission and lanes both compared each run with every earlier run of the same header,
 which is fine for a restored tablet's one or two. Both now keep a set of entry ids, only where there are twins.
@@ -83,7 +83,7 @@ Eight ran for 200 s each at 7f92e1a, on a busy machine, and found nothing:
 
 ## Every bound, as it stood at `070532d`
 
-[The manual](../docs/limits.md) keeps those that an operator can meet. This is the whole list.
+[The manual](../spec/limits.md) keeps those that an operator can meet. This is the whole list.
 
 ### Connections
 

@@ -2,7 +2,7 @@
 
 **Problem.** At twice its peak rate, from clients that give up after 250 ms, a two-core plant answered nothing in time. It went on deciding orders
 whose clients had left. Twelve orders of 100,000 steps took it past 4 GiB. And an ordinary order woke five threads.
-[docs/limits.md](../docs/limits.md#past-capacity) has the rules that came of it.
+[spec/limits.md](../spec/limits.md#past-capacity) has the rules that came of it.
 
 All figures are of a plant on two cores of a machine that was loaded with builds, at loads of 40 to 120. Rates varied by a third between equal runs, so
 small differences mean nothing. The load was holds of one part each, drawn from 200,000. Holds are the hard case, since none may be refused.

@@ -7,13 +7,13 @@ A model that wrote none of the product extended [promises/](../promises) from th
 
 | the manual's promise | how it is checked |
 | --- | --- |
-| [Every archived part](../docs/archive.md) can be read, ordered on and exported. A bad archive costs only time. | Photos turn a 32 MiB plant's log over in about 10 s. Parts rest for 25 s and are then asked for through six views. All the older checks apply too. |
+| [Every archived part](../spec/archive.md) can be read, ordered on and exported. A bad archive costs only time. | Photos turn a 32 MiB plant's log over in about 10 s. Parts rest for 25 s and are then asked for through six views. All the older checks apply too. |
 | An old order's retry gets its first answer | It is retried at any plant, and must leave no later receipt. |
 | Holds and new parts need no archive | Both archives vanish, or lie about half of their objects, for 14 s or more. |
 | `mend` makes each archive whole | Files rot for good, each in one archive. In the end each archive must verify by itself. |
 | A plant that leaps keeps what the era lacks | A plant works alone for 28 s, and may be killed as it leaps. |
-| [A tablet that lets go](../docs/operating.md#a-tablets-disk-budget) loses nothing, counts keys and files once, and shows no such part as new | Flagged parts are let go of, and then viewed, patched, repeated, loaded again and followed again. |
-| [No plant that holds a lot's recall](../docs/recalls.md#recalling-a-lot) releases its parts | Releases are tried at any plant, also of an assembly, just after a late patch, and in the very order that states the field. |
+| [A tablet that lets go](../spec/disks.md#a-tablets-disk-budget) loses nothing, counts keys and files once, and shows no such part as new | Flagged parts are let go of, and then viewed, patched, repeated, loaded again and followed again. |
+| [No plant that holds a lot's recall](../spec/recalls.md#recalling-a-lot) releases its parts | Releases are tried at any plant, also of an assembly, just after a late patch, and in the very order that states the field. |
 | A dry run writes nothing | The real order then uses the same key with other content. |
 
 Each of the 15 new checks catches the violation that `planted.py` plants for it.

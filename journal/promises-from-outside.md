@@ -56,7 +56,7 @@ The checker does not excuse this. The second of those two changes is aimed at it
 ### A plant that has just joined knows of no other site
 
 In 71036 a plant with no `--site` joined a fleet of three sites. For its first 11 s it answered with `sites: 1`, also one hold with `min_copies: 3`, which implies two sites.
-The receipt was true, and [the manual](../docs/sites.md#where-a-plant-stands) puts plants at one site while nothing is known. But the fleet had long known that it has several sites, and a client that relies on the implied second site got none.
+The receipt was true, and [the manual](../spec/sites.md#where-a-plant-stands) puts plants at one site while nothing is known. But the fleet had long known that it has several sites, and a client that relies on the implied second site got none.
 Nothing was lost. [Both faults are mended](bugs/joining-plant-misjudges-its-site.md).
 
 ### A start with no room for a new store

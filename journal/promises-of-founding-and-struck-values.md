@@ -46,7 +46,7 @@ All ran on a debug build of `03c87b72`, on six cores that a full CI also used. T
 | --- | --- | --- |
 | `P2 verify`, 17 times | No node answered the last `verify` within 40 s. The 14 during the run found no fault. | Still broken. The limit stays. |
 | `feed`, 164 times | One tablet did not answer its feed's last call within 20 s. The other 163 are that feed's parts. | Still broken. The limit stays. |
-| `P1 durable`, once | A restored tablet saved a failure again, after the first copy had been disposed of. A plant showed the second copy, and 0.4 s later released without building on it. The part reads `released` with both, so [the plant was right](../docs/architecture.md#ticks-do-not-build-on-what-is-still-spreading). | The checker allows exactly that. A failing copy of a pass is planted beside it. |
+| `P1 durable`, once | A restored tablet saved a failure again, after the first copy had been disposed of. A plant showed the second copy, and 0.4 s later released without building on it. The part reads `released` with both, so [the plant was right](../contributing/README.md#ticks-do-not-build-on-what-is-still-spreading). | The checker allows exactly that. A failing copy of a pass is planted beside it. |
 | `struck spares the rest`, once | The hold was owed for a value that was still spreading, so its receipt did not build on that value. | The model also reads the values that the hold names. |
 | `struck held`, once | The value in question failed, so the part already read `escape`. Plants watch only parts that read `released`. | No part that is owed the hold may end as `released`. |
 

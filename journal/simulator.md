@@ -95,7 +95,7 @@ Valid history refused, and lesser faults:
 
 The first guess was that one assumption is enough: at most one of a plant and its keepers is without its disk at a time.
 There were four, and two of them excused wrong answers that a better rule avoids. [keepers.md](keepers.md) has that rule, and
-`docs/simulator.md` the excuses that are left.
+`contributing/simulator.md` the excuses that are left.
 
 ## Runs
 

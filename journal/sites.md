@@ -2,7 +2,7 @@
 
 **Problem.** All four keepers of a plant were its nearest, so they shared its building. With 20 plants at four sites, a site that was cut off for 20 s and then destroyed lost 9,218 orders that said `copies` of 3 or 4.
 After a power cut with one machine dead, the other four refused even holds. And a site whose machines stopped 3 s apart had moved its keepers elsewhere, and could not start without its link.
-[The manual](../docs/sites.md) has today's rules.
+[The manual](../spec/sites.md) has today's rules.
 
 ## The two wishes pull apart
 

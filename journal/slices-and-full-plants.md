@@ -41,7 +41,7 @@ These are runs of the `work_lists` example in turn, on a loaded machine. The lat
 | Tablet, late list | 166, 168, 148 | 121, 116, 114 |
 | Tablet, eight first readings after an early list | 13 | 6 |
 
-[On a quiet machine](../docs/benchmarks.md#a-whole-work-list) the plant's times were much the same, but **the tablet's gain did not show**: 38 to 48 ms early, and 174 to 211 late.
+[On a quiet machine](../contributing/benchmarks.md#a-whole-work-list) the plant's times were much the same, but **the tablet's gain did not show**: 38 to 48 ms early, and 174 to 211 late.
 That kind of machine had given higher times for a tablet [before](lists-as-sent.md), and we still do not know why.
 
 **What it costs.** An early answer is a quarter longer and a late one 8%, since stored frames spell out every parent's id. That is 3 to 5 ms at 200 Mbit/s, and 30 to 50 ms at 20.

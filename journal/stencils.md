@@ -4,7 +4,7 @@
 small machines that costs more than checking it. Rows from inspection files were worse. They have about 240 bytes, so a frame holds one run, and zstd never sees a characteristic twice.
 A spike had a fixed form for regular shifts, and left all others to zstd.
 
-[stencils.md](../spec/stencils.md) has the layout, and [benchmarks.md](../docs/benchmarks.md#one-shift) the current figures. Times here are the best of 25 tries on one core of a busy machine,
+[stencils.md](../spec/stencils.md) has the layout, and [benchmarks.md](../contributing/benchmarks.md#one-shift) the current figures. Times here are the best of 25 tries on one core of a busy machine,
 with the project's release profile. Only the chosen design was built.
 
 ## The choices

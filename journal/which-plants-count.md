@@ -2,7 +2,7 @@
 
 **Problem.** A release is judged against every order that a majority held, so all plants must agree closely enough on who there is. The roster added plants on one side of a split: one that returned from
 retirement, a stranger, or one that was started alone. It then guessed which side had been right, from which list had news and from the sets that had counted before. [The bugs](bugs/plant-returns-to-one-half.md) kept coming, and two were open.
-[The manual](../docs/membership.md) has today's rules.
+[The manual](../spec/membership.md) has today's rules.
 
 ## What was chosen
 

@@ -48,7 +48,7 @@ Halving the scalars by lattice reduction would save a sixth of the products by o
 
 Admitting a late list sorted its runs by keys that were worked out in each comparison. With the keys made once and the rows' accessors inlined, the three sorts went from 14.8 ms to 5.6.
 
-**The target is still missed**, as [the figures](../docs/benchmarks.md#a-whole-work-list) show. We found no whole step left to remove.
+**The target is still missed**, as [the figures](../contributing/benchmarks.md#a-whole-work-list) show. We found no whole step left to remove.
 
 | a mean late list without AVX-512 | ms | largest parts |
 | --- | --- | --- |

@@ -1,4 +1,4 @@
-"""docs/archive.md and a tablet's disk budget: what a node has dropped is never taken for new, absent or good."""
+"""spec/archive.md and a tablet's disk budget: what a node has dropped is never taken for new, absent or good."""
 
 from collections import Counter, defaultdict
 

@@ -25,7 +25,7 @@ def status_under(judge: Judge, state: State, recall: Json, first_end: float) -> 
 
 
 def exports(judge: Judge) -> None:
-    """docs/recalls.md: an export reads no better than the recalls that its plant had answered or shown."""
+    """spec/recalls.md: an export reads no better than the recalls that its plant had answered or shown."""
     lane, first_end = judge.lanes[RECALLS], defaultdict[str, float](lambda: math.inf)
     for order in judge.record.of("order"):
         if (step := order["steps"][0])["kind"] == "end-recall":
@@ -46,7 +46,7 @@ def exports(judge: Judge) -> None:
 
 
 def repeated_releases(judge: Judge) -> None:
-    """docs/api.md: a repeat has `undone` exactly if its release no longer holds, or its plant cannot tell."""
+    """spec/api.md: a repeat has `undone` exactly if its release no longer holds, or its plant cannot tell."""
     for call in judge.record.of("repeated-release"):
         undone, told = call["answer"].get("undone"), f"{place(call)} reads {call['status']}, and got {call['answer']}"
         # A shop's part may also be undone by a component or a recall.

@@ -76,7 +76,7 @@ def settled_repeats(lane: Lane, entries: int, lacking: int) -> int:
 
 
 def is_blind_hold(judge: Judge, lane: Lane, call: Json, entries: int, last: Json | None) -> bool:
-    """docs/archive.md: a hold builds on nothing if its part is old, and cannot be fetched in time.
+    """spec/archive.md: a hold builds on nothing if its part is old, and cannot be fetched in time.
 
     `last` is the plant's latest answer that showed the part's history. A part that has just been shown needs no fetch.
     """
@@ -309,7 +309,7 @@ def needs_touch(order: Json) -> bool:
 
 
 def is_in_the_way(judge: Judge, release: Json) -> bool:
-    """docs/api.md: another kind of order has waited 1 s behind it, or behind a release that waits behind it."""
+    """spec/api.md: another kind of order has waited 1 s behind it, or behind a release that waits behind it."""
 
     def has_waited(order: Json) -> bool:
         is_behind = judge.losses.arrived_by(order) > release["t0"]

@@ -1,4 +1,4 @@
-"""docs/recalls.md: a lot's recall holds exactly its parts and stops their release, and a dry run writes nothing."""
+"""spec/recalls.md: a lot's recall holds exactly its parts and stops their release, and a dry run writes nothing."""
 
 import math
 from collections import defaultdict

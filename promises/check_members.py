@@ -1,4 +1,4 @@
-"""docs/membership.md and docs/sites.md: who counts, what `sites` says, and what a site's loss may cost."""
+"""spec/membership.md and spec/sites.md: who counts, what `sites` says, and what a site's loss may cost."""
 
 from check_fresh import CHANGES, counted, settled
 from checking import Judge, place

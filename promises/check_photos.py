@@ -1,4 +1,4 @@
-"""docs/photos.md: photos that only two sites and the archives hold. `check_saved.photo` judges each acknowledged one."""
+"""spec/photos.md: photos that only two sites and the archives hold. `check_saved.photo` judges each acknowledged one."""
 
 from checking import Judge, place
 

@@ -67,7 +67,7 @@ def is_wiped(judge: Judge, backup: Json) -> bool:
 
 
 def is_catching_up(judge: Judge, backup: Json) -> bool:
-    """docs/guides/operator.md: `backup` fails while a node is catching up with a new disk.
+    """docs/operating.md: `backup` fails while a node is catching up with a new disk.
 
     A plant has caught up once it has given a reading, and a tablet once it has synced with a plant.
     """

@@ -53,7 +53,7 @@ def stays_at_rest(fleet: Fleet) -> bool:
 
 
 def adopt_stranded(fleet: Fleet) -> None:
-    """The one thing that an operator does, and only where docs/operating.md asks for it."""
+    """The one thing that an operator does, and only where docs/troubleshooting.md asks for it."""
     plant = fleet.plants[0]
     for name in {suffix["writer"] for suffix in plant.status().get("stranded", [])}:
         status = plant.status()

@@ -61,7 +61,7 @@ class Losses:
         return [fault for fault in faults if fault["t"] < call["t1"] and call["t0"] < fault["until"] + 3]
 
     def doubts_an_archive(self, call: Json) -> bool:
-        """docs/archive.md: the plant is new, wiped or restored, and an archive was gone before the plant had caught up."""
+        """spec/archive.md: the plant is new, wiped or restored, and an archive was gone before the plant had caught up."""
         disks = [it["t"] for it in self.lost + self.members if it["node"] == call["node"] and it["t"] < call["t1"]]
         gone = (fault for fault in self.archive_faults(call) if fault["fault"] == "archive-gone")
         return any(fault["t"] < self.spread_by(time) for fault in gone for time in disks)
@@ -116,7 +116,7 @@ class Losses:
         return plant == order["node"].removesuffix("-clone") or is_named or not since
 
     def is_not_awaited(self, order: Json) -> bool:
-        """docs/guarantees.md: a start may miss an order if its plant or a keeper runs twice, or if a holder was retired."""
+        """spec/assumptions.md: a start may miss an order if its plant or a keeper runs twice, or if a holder was retired."""
         end = self.spread_by(order["t1"])
         retired = [fault for fault in self.of("retire") if order["t0"] < fault["t"] < end]
         clones = (fault["node"] for fault in self.of("clone") if fault["node"].startswith("plant") and fault["t"] < end)
@@ -155,7 +155,7 @@ class Losses:
         return float(max(shift["t0"], min((it["t0"] for it in tries), default=math.inf)))
 
     def after_letting_go(self, shift: Json, time: float) -> bool:
-        """docs/operating.md: a tablet lets go only of what two plants have, at two sites if there are two. Such plants lost it."""
+        """spec/disks.md: a tablet lets go only of what two plants have, at two sites if there are two. Such plants lost it."""
         if (left := self.first_handed(shift)) > time:
             return False
         lost = self.plants_lost({"t0": left, "t1": time})

@@ -1,4 +1,4 @@
-"""docs/photos.md: a photographer, and a reader who follows each photo from its tablet to the archives."""
+"""spec/photos.md: a photographer, and a reader who follows each photo from its tablet to the archives."""
 
 import itertools
 import json

@@ -21,7 +21,7 @@ def listing(plant: Node, **query: str) -> tuple[Json, list[Json]]:
 
 
 def feed(fleet: Fleet, node: Node, ended: threading.Event) -> None:
-    """Keeps each part's last state, as docs/recalls.md says to, until the fleet is at rest."""
+    """Keeps each part's last state, as spec/recalls.md says to, until the fleet is at rest."""
     cursor, life, last = None, 0, {}
     while True:
         is_over = ended.wait(4 if node.name == SELDOM_WATCHED else 0.1)

@@ -1,6 +1,6 @@
 """A share is lost for good, and the operator replaces it with `cp -a` of the other. The only plant is rebuilt.
 
-docs/archive.md ends its wait with `archive accept`. That must end the wait, or fail. With CONTROL=1 `mend` fills the folder.
+spec/archive.md ends its wait with `archive accept`. That must end the wait, or fail. With CONTROL=1 `mend` fills the folder.
 """
 
 import shutil

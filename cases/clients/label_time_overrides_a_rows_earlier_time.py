@@ -1,7 +1,7 @@
 """A label with a date and a time of day dates a row whose own `Time` is earlier, so an old value answers a rework.
 
 The sheet has `Inspection Date: DAY 14:00`, which the program stamps as it saves, and a row with `Time` 08:00. The value gets
-`at` 14:00, although docs/files.md promises the earliest time that the file can mean. So a value from before a rework
+`at` 14:00, although spec/files.md promises the earliest time that the file can mean. So a value from before a rework
 answers it, and one from before the end of its gauge's recall counts.
 
 Right: neither part is released. With CONTROL=1 the label has the day alone.

@@ -1,4 +1,4 @@
-"""A page says so when its tablet is not getting what others write (docs/web.md).
+"""A page says so when its tablet is not getting what others write (spec/pages.md).
 
 A tablet follows the released part P, and has its plant as --peer. P is put on hold at another plant. The tablet's own plant
 restarts and waits to catch up, so it keeps the link open and serves nothing. The tablet's status has that as the link's `problem`.

@@ -1,6 +1,6 @@
 """One lost sector must not keep a plant down whose disk is sized as the manual says. It needs the right to mount a tmpfs.
 
-A plant holds 40 MB of photos on a disk of 64 MiB: more than the "quarter for working space" that docs/guides/operator.md asks for.
+A plant holds 40 MB of photos on a disk of 64 MiB: more than the "quarter for working space" that spec/disks.md asks for.
 One sector of an early photo is lost. A read meets it, and the status says that the next start deals with it. The operator
 restarts the plant. Three sound plants are in reach.
 

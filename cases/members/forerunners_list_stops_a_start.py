@@ -4,7 +4,7 @@ One of five plants is revoked and replaced, as the guide says. Later another is 
 One of the four dies, and the replacement loses its disk. Its forerunner's last list names the
 retired plant and so has no keeper to spare.
 
-Right: it starts (guarantees.md, "A dead neighbour"). With CONTROL=1 the plant was never replaced.
+Right: it starts (spec/assumptions.md, "A dead neighbour"). With CONTROL=1 the plant was never replaced.
 """
 
 import time

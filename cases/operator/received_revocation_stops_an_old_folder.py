@@ -1,4 +1,4 @@
-"""`revoke --frontier` refuses for a revocation that the plant has, if the folder is an old copy (docs/operating.md).
+"""`revoke --frontier` refuses for a revocation that the plant has, if the folder is an old copy (spec/revoking.md).
 
 A tablet is revoked with `--last-seal none`, and the folder is copied. The first folder then seals one more decree, and is lost. A frontier
 names only the root's last seal, which the copy lacks. So all of the copy's revocations count as not received.

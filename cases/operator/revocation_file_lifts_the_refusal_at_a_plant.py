@@ -1,4 +1,4 @@
-"""`revoke --data` voids another device's later work, if the same `revoke` was first run with `--output` (docs/operating.md).
+"""`revoke --data` voids another device's later work, if the same `revoke` was first run with `--output` (spec/revoking.md).
 
 A tablet's revocation is written and never received, and the tablet works on. A second device is revoked to a file, with a frontier that
 shows this work. That only warns, and seals the decree. At the plant the command then counts as a repeat, which is never refused.

@@ -1,4 +1,4 @@
-"""`revoke` refuses if an unused revocation would void another device's later work that the plant holds (docs/operating.md).
+"""`revoke` refuses if an unused revocation would void another device's later work that the plant holds (spec/revoking.md).
 
 A tablet is lost, and `revoke --output` writes its file, which nobody receives. The tablet is restored from a backup and works on, so
 its new seal has a lower number than the last trusted one. Later another device is revoked. The command compares only those numbers.

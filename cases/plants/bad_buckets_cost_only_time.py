@@ -1,4 +1,4 @@
-"""Buckets that hang, fail, lie or forget cost time and nothing else (docs/archive.md).
+"""Buckets that hang, fail, lie or forget cost time and nothing else (spec/archive.md).
 
 Two plants drop their oldest parts into two buckets. While one bucket is bad, old parts read as ever, and the status shows the
 trouble. While both are, an old part is refused, and holds and new parts still reach a tablet.

@@ -1,7 +1,7 @@
 """With four or more plants, one dead plant costs no receipt its copies.
 
 Five plants: two that can be dialled, and three that can only dial out (each advertises a port that refuses connections).
-Those three name both of the others with --peer, as docs/operating.md says ("so name two"). The second broker is restarted
+Those three name both of the others with --peer, as spec/networks.md says ("so name two"). The second broker is restarted
 once, so that the links go through the first, as most do anyway. When all is well again, the first broker falls silent, as a
 machine that has lost power does (SIGSTOP). For 25 s a client sends holds to a plant that can only dial out.
 

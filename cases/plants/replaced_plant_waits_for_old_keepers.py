@@ -1,6 +1,6 @@
 """In a fleet of four or more, one dead plant stops no start.
 
-Five plants. Plant 0 is replaced as docs/guides/operator.md says (stop, revoke, enrol under the same name), and the new one
+Five plants. Plant 0 is replaced as docs/operating.md says (stop, revoke, enrol under the same name), and the new one
 catches up and takes orders. Later plant 4 is closed and retired. The four that are left are level, and each has declared
 the other three as its keepers. Then plant 1 dies, and the replacement is restarted with its disk as it was.
 

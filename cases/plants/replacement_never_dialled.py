@@ -1,7 +1,7 @@
 """A replacement under the same name, at the old address, is found by the other plants and starts.
 
 Four plants: two that can be dialled, and two that can only dial out (each advertises a port that refuses connections) and
-name the first with --peer. They find the second by themselves. The second is then replaced exactly as docs/guides/operator.md
+name the first with --peer. They find the second by themselves. The second is then replaced exactly as docs/operating.md
 says: stopped, revoked, enrolled again under its name, given its old address, and started with a --peer.
 
 Right: within 40 s it is ready, and has the order that the old one acknowledged.

@@ -1,6 +1,6 @@
 """A value's gauge is `thước-7`. `parts --gauge THƯỚC-7` lists its part, and that gauge is voided on the part.
 
-Right: the part is an escape, as docs/recalls.md says. With MINUS=1 the names differ in a minus sign, U+2212.
+Right: the part is an escape, as spec/recalls.md says. With MINUS=1 the names differ in a minus sign, U+2212.
 With CONTROL=1 the value has the void's own spelling.
 """
 

@@ -3,7 +3,7 @@
 The only plant is backed up, and puts Q and R on hold. Tablet `inspector` fetches Q, and records one shift with a pass of P and a
 failure of Q. Tablet `lost` fetches R, and measures it. Both hand their shifts to a carrier, which writes a file with `send`.
 The plant is restored, and is given the file, which it defers. `lost` is gone, so the operator runs `adopt --name` for it, as
-docs/operating.md says to. The inspector is only switched off, and has its whole pack and the hold on Q. Nobody asks it.
+docs/troubleshooting.md says to. The inspector is only switched off, and has its whole pack and the hold on Q. Nobody asks it.
 
 Right: the plant shows both of the inspector's measurements or neither, and marks none of its runs as a piece.
 Wrong: it shows the pass of P without the failure of Q, and P is marked as a piece for good.

@@ -2,7 +2,7 @@
 
 A tablet delivers two shifts at one site, and the first has a crack. It is restored from an
 earlier backup, and delivers three shifts at another site, which has no link to the first. The operator moves history as
-docs/operating.md says, with `frontier`, `send --after` and `receive`. The sender takes a higher seal number to mean that
+spec/networks.md says, with `frontier`, `send --after` and `receive`. The sender takes a higher seal number to mean that
 the receiver has its chain, and writes only the last pack. That lacks its cause, and each later round writes the same file.
 The second site then releases the cracked part.
 

@@ -1,6 +1,6 @@
 """A damaged index is made again, and wider damage to the log is mended from a peer.
 
-Four plants. Two can only dial out, and name the first as their broker, as docs/operating.md says. The broker's disk loses two
+Four plants. Two can only dial out, and name the first as their broker, as spec/networks.md says. The broker's disk loses two
 sectors, one in its index and one among old ticks in its log. Its parts are read, so that it meets the damage.
 
 Right: within 60 s the broker answers again and reads every hold. If its process ends instead, it is started again, as the unit does.

@@ -1,4 +1,4 @@
-"""A plant that is revoked while it runs stops being ready (docs/operating.md, "A lost device").
+"""A plant that is revoked while it runs stops being ready (docs/operating.md, "Revoke a lost device").
 
 Three plants run. One is revoked at another. Ten seconds later its status shows that both peers say it is revoked.
 

@@ -1,6 +1,6 @@
 """The manual's step for plants that must stay on an earlier release must stop those of b026280d.
 
-docs/operating.md says to run `twinlaw schema FLEET N --force` before any plant is upgraded: "Each old plant then stops releasing
+docs/upgrading.md says to run `twinlaw schema FLEET N --force` before any plant is upgraded: "Each old plant then stops releasing
 parts". This takes N from that page. Two of five plants are then upgraded, and take a hold that the others cannot hear.
 
 Right: no old plant releases the part. With CONTROL=1 the number is 5.
@@ -18,8 +18,8 @@ from nodes import mesh
 from outcome import attempt, given, said, verdict
 from releases import earlier_release
 
-page = (Path(twin.__file__).parent.parent / "docs/operating.md").read_text()
-number = "5" if os.environ.get("CONTROL") == "1" else re.findall(r"twinlaw schema FLEET (\d+)", page)[0]
+page = (Path(twin.__file__).parent.parent / "docs/upgrading.md").read_text()
+number = "5" if os.environ.get("CONTROL") == "1" else re.findall(r"twinlaw schema FLEET (\d+) --force", page)[0]
 
 with twin.fleet() as fleet:
     with earlier_release("TWINLAW_FOURTH"):

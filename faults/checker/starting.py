@@ -97,7 +97,7 @@ def unaided(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def must_wait(evidence: Evidence, status: Call, dead: str) -> bool:
-    """The cases of docs/guarantees.md in which a plant has to wait for one that is dead."""
+    """The cases of spec/assumptions.md in which a plant has to wait for one that is dead."""
     record, plant = evidence.record, status.node
     last_ready = max((sent for sent, _, _ in evidence.trouble.served[plant] if sent < status.sent), default=-math.inf)
     recent_losses = {it["node"] for it in record.events["life"] if it["t"] > last_ready - READY_S}

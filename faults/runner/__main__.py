@@ -1,4 +1,4 @@
-"""The command line. docs/faults.md has examples."""
+"""The command line. contributing/faults.md has examples."""
 
 import argparse
 import random

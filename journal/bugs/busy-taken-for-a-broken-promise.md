@@ -4,7 +4,7 @@
 
 **How it showed.** A slowed plant with 261 orders to answer refused the next with `busy`, and the check of errors failed P8.
 
-**Cause.** The check allowed `busy` nowhere. It is from before any seed sent so many orders at once, and [the limits](../../docs/limits.md#past-capacity) promise just this answer.
+**Cause.** The check allowed `busy` nowhere. It is from before any seed sent so many orders at once, and [the limits](../../spec/limits.md#past-capacity) promise just this answer.
 
 **Fix.** The check allows it for an order that is not a hold, at a slowed plant with over 256 orders to answer. The product is unchanged.
 

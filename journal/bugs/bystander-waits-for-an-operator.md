@@ -1,6 +1,6 @@
 # A tablet that has lost nothing waits for an operator
 
-This stays, as a [limit](../../docs/guarantees.md#lost-causes).
+This stays, as a [limit](../../spec/assumptions.md#lost-causes).
 
 **Found by** a tester, a model.
 

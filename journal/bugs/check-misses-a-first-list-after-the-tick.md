@@ -1,6 +1,6 @@
 # The simulator's `keepers` went by the wrong keepers
 
-The fault was in the check. [The guarantees](../../docs/guarantees.md#keepers) list the case: snapshots have taken the order, or the list that leads to it, from every keeper that had it.
+The fault was in the check. [The guarantees](../../spec/assumptions.md#keepers) list the case: snapshots have taken the order, or the list that leads to it, from every keeper that had it.
 The check worked out "every keeper that had it" at the plant's start, and not when the order was answered. That went wrong in two ways.
 
 **Seed 130170860**, at 7f7db13. `--keeper` gave a plant one keeper. The order was in the plant's third tick, and its first list of keepers in its fourth. Both plants were put back to images from before the order.
@@ -23,7 +23,7 @@ It read the change beside the guarantees, and asked whether the check now excuse
 | A tick from before the first list goes by that list. | It does. Those are the keepers that the order waited for, and the guarantee speaks of keepers. |
 | Who had a list is noted when the order is answered. | It was too wide. The guarantee says "every keeper that had it". A keeper that got the list after the answer, and still had it at the start, no longer ended the excuse. A start that heard this keeper and did not follow the list would have passed while the new keepers were out of reach. |
 | The ending looks for flipped bits once more. | It excuses nothing. |
-| At its deadline, the ending lets an operator drop parts from a grown list. | It does. [Lost causes](../../docs/guarantees.md#lost-causes) lists that wait and that end of it. The parts come from the checker's own model, and whatever is still deferred afterwards fails. |
+| At its deadline, the ending lets an operator drop parts from a grown list. | It does. [Lost causes](../../spec/assumptions.md#lost-causes) lists that wait and that end of it. The parts come from the checker's own model, and whatever is still deferred afterwards fails. |
 
 The check now also counts each keeper that has had the list since before the start. Plant 1 of seed 417006069 got it during the start, so by that account the seed keeps its excuse.
 The two seeds were not run again, since a seed means another run at a later commit.

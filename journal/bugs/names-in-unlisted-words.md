@@ -23,5 +23,5 @@ A plan's words were considered as a witness. A machine's report seldom has them,
 | `Operation: drill in bore` above the table | `Operation: gouge in bore` above the table |
 | `P,C1,"pin, sherardized",10.00` | `P,C1,"pin, oxidized",10.00` |
 
-The first two pairs pass and the third is flagged. Flagging every description that is not understood would stop nearly every ordinary file. This is the limit on free text in `docs/guarantees.md`.
+The first two pairs pass and the third is flagged. Flagging every description that is not understood would stop nearly every ordinary file. This is the limit on free text in `spec/assumptions.md`.
 `name_reports_a_failure_in_unlisted_words` is marked as a limit.

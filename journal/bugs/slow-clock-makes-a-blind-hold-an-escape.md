@@ -1,6 +1,6 @@
 # A slow clock makes an escape of a hold with no archive
 
-This is [a limit](../../docs/guarantees.md#loads-keys-and-clocks).
+This is [a limit](../../spec/assumptions.md#loads-keys-and-clocks).
 
 **Found by** a model, as developer of [the fix for a fast clock](fast-clock-hides-a-blind-holds-escape.md).
 

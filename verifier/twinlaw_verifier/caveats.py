@@ -1,4 +1,4 @@
-"""What an auditor must know beside the reading: guides/auditor.md, "Replay it"."""
+"""What an auditor must know beside the reading: docs/auditing.md, "Replay the export"."""
 
 from collections import Counter
 from collections.abc import Iterator

@@ -9,7 +9,7 @@ import jvm
 import pytest
 from shop import Shop
 
-KOTLIN_GUIDE = jvm.REPOSITORY / "docs/guides/app-developer.md"
+KOTLIN_GUIDE = jvm.REPOSITORY / "docs/apps.md"
 PYTHON_GUIDE = jvm.REPOSITORY / "clients/tablet/README.md"
 
 

@@ -1,4 +1,4 @@
-//! The `twinlaw` command. `docs/commands.md` describes it; each group of commands has a file in `commands/`.
+//! The `twinlaw` command. `docs/concepts.md` describes it; each group of commands has a file in `commands/`.
 
 #[cfg(target_os = "linux")]
 mod allocator;

@@ -1,5 +1,5 @@
 //! The bytes of one tablet's shift, and the processor time to seal it, to verify it and to take one run out of it.
-//! Its arguments are a shape, as `twinlaw fleet` takes one. See `docs/benchmarks.md`.
+//! Its arguments are a shape, as `twinlaw fleet` takes one. See `contributing/benchmarks.md`.
 
 use anyhow::{Context, Result, ensure};
 use rustix::time::{ClockId, clock_gettime};

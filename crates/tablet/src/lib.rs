@@ -1,6 +1,6 @@
 //! A whole tablet inside an app, with no server. UniFFI gives the same calls to Kotlin, Swift and Python.
 //!
-//! [`make_key`] and [`accept_enrolment`] make a data folder, and a [`Tablet`] runs on it. `docs/guides/app-developer.md` is the guide.
+//! [`make_key`] and [`accept_enrolment`] make a data folder, and a [`Tablet`] runs on it. `docs/apps.md` is the guide.
 //! This crate decides nothing about history: it puts the runtime's calls and answers into types that apps can hold.
 
 mod enrolling;

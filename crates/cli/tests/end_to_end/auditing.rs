@@ -1,4 +1,4 @@
-//! From a running fleet to a checked export, as `docs/guides/auditor.md` goes.
+//! From a running fleet to a checked export, as `docs/auditing.md` goes.
 
 use crate::harness::{Site, hold, measure, revise};
 use serde_json::json;
@@ -115,7 +115,7 @@ fn a_plant_adopts_a_lost_cause_from_a_tablets_export() {
 #[test]
 fn the_examples_in_the_manual_print_what_it_shows() {
     let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let manual = std::fs::read_to_string(root.join("docs/guides/auditor.md")).unwrap();
+    let manual = std::fs::read_to_string(root.join("docs/auditing.md")).unwrap();
     let fleet = manual.lines().find_map(|line| line.strip_prefix("FLEET=")).unwrap();
     let blocks = manual.split("```console\n").skip(1).map(|rest| rest.split("```").next().unwrap());
     let examples: Vec<_> = blocks.flat_map(|block| block.split("$ twinlaw ").skip(1)).collect();

@@ -48,7 +48,7 @@ fn a_plant_with_no_peer_does_not_found_a_fleet_again_after_it_has_lost_its_store
     site.serve("lyon", "--start-alone").accept("again", hold("P", "H-1"));
 }
 
-/// It follows "Replacing a site" in docs/guides/operator.md.
+/// It follows "Replace a site" in docs/operating.md.
 #[test]
 fn a_destroyed_site_loses_no_order_and_is_replaced_as_the_manual_says() {
     let site = Site::new();

@@ -50,12 +50,12 @@ fn the_tutorial_runs_as_printed() {
 
 #[test]
 fn the_inspectors_guide_runs_as_printed() {
-    run_guide("guides/inspector.md", 2);
+    run_guide("inspecting.md", 2);
 }
 
 #[test]
 fn the_quality_engineers_guide_runs_as_printed() {
-    run_guide("guides/quality-engineer.md", 1);
+    run_guide("orders.md", 1);
 }
 
 /// A guide goes on from the tutorial's first sections. The tutorial's last block then stops the nodes.

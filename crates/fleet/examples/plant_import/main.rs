@@ -1,5 +1,5 @@
 //! Times a plant's durable, verified import through its socket, with its process held to the given cores. Every node
-//! is a `twinlaw serve`. It needs Linux and `taskset`. See `docs/benchmarks.md`.
+//! is a `twinlaw serve`. It needs Linux and `taskset`. See `contributing/benchmarks.md`.
 
 mod shifts;
 

@@ -1,4 +1,4 @@
-//! What one sync costs, by how much is missing and how large the history is. See `docs/benchmarks.md`.
+//! What one sync costs, by how much is missing and how large the history is. See `contributing/benchmarks.md`.
 
 mod wire;
 

@@ -1,4 +1,4 @@
-//! What one work list costs a plant and a tablet, as real processes. See `docs/benchmarks.md`.
+//! What one work list costs a plant and a tablet, as real processes. See `contributing/benchmarks.md`.
 //!
 //! The first run in a folder makes the history. Each run then serves a copy of it to one tablet after another.
 //! A tablet first hands over its own runs with no list, so the sync that is measured only fetches.

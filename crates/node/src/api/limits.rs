@@ -1,4 +1,4 @@
-//! What clients can make a node hold or wait for. `docs/limits.md` lists those that a client can meet.
+//! What clients can make a node hold or wait for. `spec/limits.md` lists those that a client can meet.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! What peers can make a node hold or wait for. `docs/limits.md` lists the main ones.
+//! What peers can make a node hold or wait for. `spec/limits.md` lists the main ones.
 
 use std::time::Duration;
 
