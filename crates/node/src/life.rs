@@ -98,6 +98,7 @@ impl Life {
         let stop = move || {
             runtime.stop();
             runtime.replica().undo_refused();
+            runtime.replica().save_feed_lives();
             runtime.replica().look_for_cuts();
         };
         let has_stopped = tokio::task::spawn_blocking(stop).await;

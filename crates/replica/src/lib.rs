@@ -30,7 +30,7 @@ pub use overlay::{InRole, JournalCopy, Latest, Offline, Overlay, Shared, Unseale
 pub use read::{At, ChangesPage, FindingMarks, FrontierFile, PartStatus, Showing, Signer, Trail, WriterStatus};
 pub use recall::{Component, Count, Counts, Filter, Listed, PartsPage, Survey, Surveyed, Upkeep, Use, Uses};
 pub use replica::{
-    Admission, BackedUp, Excerpt, IncomingLanes, LaneAnswer, Opening, Options, Replica, Sealed, Verification,
-    VerifyProgress, unused_revocation,
+    Admission, BackedUp, Excerpt, FeedLives, IncomingLanes, LaneAnswer, Opening, Options, Replica, Sealed,
+    Verification, VerifyProgress, unused_revocation,
 };
 pub use yielding::{Slice, lower_priority};

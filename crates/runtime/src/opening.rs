@@ -18,6 +18,7 @@ pub fn open_replica(disk: Arc<dyn Disk>, identity: Identity, seed: u64, options:
 /// As [`open_replica`], for a node that is to run. That works [also on a full disk](Replica::open_despite_a_full_disk).
 pub fn start_replica(disk: Arc<dyn Disk>, identity: Identity, seed: u64, options: Options) -> Result<Replica> {
     Replica::open_despite_a_full_disk(disk, |disk| open_replica(disk, identity.clone(), seed, options.clone()))
+        .inspect(Replica::save_feed_lives)
 }
 
 /// Opens a copy of a backup in order to check it, and fails unless the copy has the history that was backed up.

@@ -2,8 +2,8 @@
 
 use crate::Plant;
 use twinlaw_archive::{Archive, Depth, Manifest};
-use twinlaw_replica::Result;
-use twinlaw_store::Store;
+use twinlaw_replica::{FeedLives, Opening, Result};
+use twinlaw_store::{Loss, Store};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct LeapRule {
@@ -18,14 +18,12 @@ pub(crate) struct LeapRule {
 }
 
 /// Makes the leap that the last life asked for. It gives the store, and why the leap failed if it did.
-pub(crate) fn leap_if_asked(
-    store: Store,
-    archive: Option<&Archive>,
-    open: impl FnOnce() -> twinlaw_store::Result<Store>,
-) -> Result<(Store, Option<String>)> {
+pub(crate) fn leap_if_asked(store: Store, opening: &Opening) -> Result<(Store, Option<String>)> {
+    let archive = opening.options.archive.as_ref();
     let Some((archive, asked)) = archive.and_then(|it| Some((it, store.take_leap_request().transpose()?))) else {
         return Ok((store, None));
     };
+    let lives = FeedLives::read(&store, &Loss::all(&*opening.disk)?);
     let failure = match asked.and_then(move |era| store.leap(archive, &era).map(|()| era.era())) {
         Ok(era) => {
             tracing::info!(era, "going on from the archive's latest era");
@@ -36,7 +34,11 @@ pub(crate) fn leap_if_asked(
             Some(format!("this plant could not go on from the latest era, and will try again: {error}"))
         }
     };
-    Ok((open()?, failure))
+    let store = opening.open_store()?;
+    if failure.is_none() {
+        lives.carry_to(&store);
+    }
+    Ok((store, failure))
 }
 
 impl Plant {

@@ -34,8 +34,7 @@ impl Plant {
     pub fn open(disk: Arc<dyn Disk>, identity: Identity, seed: u64, options: Options) -> Result<Replica> {
         let opening = Opening::begin(disk, Role::Plant, identity, options)?;
         let loan = opening.disk.lend(Share::Urgent);
-        let (store, leap_failure) =
-            leap_if_asked(opening.open_store()?, opening.options.archive.as_ref(), || opening.open_store())?;
+        let (store, leap_failure) = leap_if_asked(opening.open_store()?, &opening)?;
         drop(loan);
         opening.finish((store, WorkList::All), seed, |opening, _, _| {
             let folded = LaneCache::new(opening.options.cache_bytes * FOLDED_CACHE_FACTOR);

@@ -92,8 +92,8 @@ impl Place {
         self.pass.is_none() && self.stored == snapshot.cursor()
     }
 
-    /// Whether it is known to be from another log. Of one below the floor that cannot be told, and need not be: it
-    /// names the eras that it has been given.
+    /// Whether it is known to be from another log. The log cannot tell that of a place below the floor, so there
+    /// the cursor's [life](crate::FeedLives) decides.
     pub fn is_stale(&self, snapshot: &Snapshot) -> Result<bool> {
         Ok(!snapshot.has_dropped(self.stored.position()) && !snapshot.continues(&self.stored)?)
     }

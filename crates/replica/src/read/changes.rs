@@ -68,14 +68,17 @@ impl Reader<'_> {
         twinlaw_archive::gather(parts.iter().filter_map(|part| self.status(part).transpose()))
     }
 
-    /// The journal's writes count from the start of a life, so a tablet's cursor names that. A later life must be able to
-    /// tell whether it still has the journal's patches. So while there are any, a cursor also has the number of all entries.
+    /// A cursor names the life that gave it, and a tablet's writes count from the start of that life. A later life must be able
+    /// to tell whether it still has the journal's patches. So while there are any, a cursor also has the number of all entries.
     fn cursor(&self, stored: Place, write: u64, retelling: &Retelling) -> String {
         let turn = self.replica.offline().zip(self.following.as_ref()).map(|(tablet, now)| tablet.turn_of(now));
         let turn = turn.map(|turn| format!("{turn:x}{retelling}{UNDER_LAWS}")).unwrap_or_default();
         let stored = format!("{}{UNDER_LAWS}{turn}{stored}", Laws::OF_STATUSES.number());
-        let Some(tablet) = self.replica.offline() else { return stored };
         let cursor = format!("{stored}~{}~{write}", self.replica.life());
+        let Some(tablet) = self.replica.offline() else {
+            self.replica.enter_feed_life();
+            return cursor;
+        };
         if self.unsealed_parts(0).next().is_none() {
             return cursor;
         }
@@ -115,11 +118,23 @@ impl Reader<'_> {
     /// The store's cursor, and the journal's last write that the caller has seen.
     fn parse_cursor(&self, text: &str) -> Result<(Place, u64)> {
         let (stored, write) = self.parse_place(text)?;
+        if self.may_have_lost(&stored.stored, text.split('~').nth(1))? {
+            return Err(stale_cursor());
+        }
         if text.starts_with(&format!("{}{UNDER_LAWS}", Laws::OF_STATUSES.number())) {
             return Ok((stored, write));
         }
         // Other laws can change any part's status with no new entry.
         if stored.is_stale(&self.snapshot)? { Err(stale_cursor()) } else { Ok(Default::default()) }
+    }
+
+    /// Whether a plant may lack some of what the cursor's holder has been shown.
+    fn may_have_lost(&self, cursor: &Cursor, life: Option<&str>) -> Result<bool> {
+        let is_noted = || life.is_some_and(|life| self.replica.has_all_shown(life, cursor));
+        Ok(!self.replica.is_tablet()
+            && *cursor != Cursor::default()
+            && !is_noted()
+            && !self.snapshot.continues(cursor)?)
     }
 
     fn parse_place(&self, text: &str) -> Result<(Place, u64)> {

@@ -104,6 +104,7 @@ impl Replica {
     pub fn rise(&self, rise: Rise) -> Result<bool> {
         let Some(_no_backup) = self.floor_lock.try_write() else { return Ok(false) };
         let _room = self.reserving().lend(Share::Freeing);
+        self.save_feed_lives();
         let has_risen = self.store.rise(rise).map_err(Into::into);
         // Also after an error, the ledger's snapshot may be of the old floor.
         self.set_memos(None::<(&[u8], &[u8])>)?;

@@ -7,6 +7,7 @@ mod commit;
 mod decree_file;
 mod disk_problem;
 mod excerpt;
+mod feed_lives;
 mod floor;
 mod heads_file;
 mod history_hash;
@@ -26,6 +27,7 @@ pub use backup::BackedUp;
 pub use commit::{Admission, Sealed};
 pub use decree_file::unused_revocation;
 pub use excerpt::{Excerpt, IncomingLanes, LaneAnswer};
+pub use feed_lives::FeedLives;
 pub use notes::LOOSE_HEADS_NOTE;
 pub use opening::{Opening, holding};
 
@@ -121,6 +123,7 @@ pub struct Replica {
     ledger: Mutex<ledger::Ledger>,
     lane_heads: Mutex<lane_heads::LaneHeads>,
     notes: Mutex<notes::Notes>,
+    feed_lives: FeedLives,
     /// The floor does not rise while this is shared.
     pub floor_lock: parking_lot::RwLock<()>,
     pub work_list: Mutex<Arc<WorkList>>,

@@ -69,6 +69,7 @@ impl Opening {
             ledger: Mutex::new(ledger::Ledger::new(snapshot)),
             lane_heads: Mutex::default(),
             notes: Mutex::new(notes),
+            feed_lives: super::FeedLives::read(&store, &losses),
             floor_lock: Default::default(),
             openness: Arc::default(),
             had_losses: !losses.is_empty(),

@@ -569,3 +569,60 @@ fn only_a_lane_with_a_strike_or_with_runs_in_an_earlier_format_may_have_had_one(
         assert_eq!(found, [true, first_format == Format::Second, false, true, false]);
     }
 }
+
+/// A plant that is finalised, and whose subscriber has heard of a hold that came after the plant last noted its life.
+fn followed(site: &Site, archive: &Archive, before_the_hold: impl FnOnce(&Node)) -> (Node, Subscriber) {
+    let (plant, mut subscriber) = (archiving(site, archive), Subscriber::default());
+    site.finalise(&plant);
+    site.accept(&plant, &[hold("A", "H")]);
+    while subscriber.turn_page(&plant, archive) {}
+    before_the_hold(&plant);
+    site.accept(&plant, &[hold("B", "H")]);
+    while subscriber.turn_page(&plant, archive) {}
+    (plant, subscriber)
+}
+
+#[test]
+fn a_cursor_below_the_floor_outlasts_power_cuts_drops_and_a_leap() {
+    for leaps in [false, true] {
+        let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+        let (mut plant, mut subscriber) = followed(&site, &archive, |_| {});
+        for part in ["C", "D"] {
+            if leaps {
+                site.accept(&plant, &[hold(part, "H")]);
+                plant.store().request_leap(&next_era(&plant, &archive)).unwrap();
+            } else {
+                plant = site.restart(plant);
+                site.accept(&plant, &[hold(part, "H")]);
+                archive_and_drop(&plant, &archive);
+            }
+            plant = site.restart(plant);
+            assert!(plant.store().snapshot().floor().is_some());
+        }
+        while subscriber.turn_page(&plant, &archive) {}
+        assert_eq!(Vec::from_iter(subscriber.bases.keys()), ["A", "B", "C", "D"]);
+    }
+}
+
+#[test]
+fn a_cursor_below_the_floor_is_refused_by_a_plant_that_lacks_what_it_showed() {
+    let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+    let (backup, mut image) = (MemoryDisk::new(1), None);
+    let (plant, subscriber) = followed(&site, &archive, |plant| {
+        plant.backup(Arc::new(backup.clone())).unwrap();
+        image = Some(plant.disk.snapshot());
+    });
+    for disk in [backup, image.unwrap(), MemoryDisk::new(2)] {
+        let mut later = site.open(disk, plant.identity().clone(), plant.options.clone());
+        later.save_feed_lives();
+        while later.store().snapshot().position() <= plant.store().snapshot().position() {
+            site.accept(&later, &[hold("C", "H")]);
+        }
+        archive_and_drop(&later, &archive);
+        for _ in 0..2 {
+            let refusal = later.changes(subscriber.cursor.as_deref(), 10).map(drop).unwrap_err();
+            assert_eq!(refusal.code(), "stale-cursor");
+            later = site.restart(later);
+        }
+    }
+}

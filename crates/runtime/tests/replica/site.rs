@@ -87,6 +87,14 @@ impl Site {
         self.open(node.disk.snapshot(), node.identity().clone(), node.options.clone())
     }
 
+    pub fn finalise(&self, plant: &Replica) {
+        let decree = twinlaw_history::Item::Decree(twinlaw_history::Formats::FINALISED.decree());
+        let (packs, mut spool) =
+            (twinlaw_history::seal_suffix(&self.root, None, vec![decree], false).unwrap(), plant.store().spool());
+        packs.iter().for_each(|pack| spool.append_pack(pack.bytes()).unwrap());
+        admit(plant, verified(plant, spool));
+    }
+
     /// An order with a key of its own.
     pub fn order(&self, steps: &[Value]) -> WaitingOrder {
         keyed(&format!("key-{}", self.next()), steps)

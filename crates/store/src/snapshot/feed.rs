@@ -26,6 +26,11 @@ impl Cursor {
         self.next
     }
 
+    /// The end of the log when the cursor was given out.
+    pub fn log_end(&self) -> LogPosition {
+        LogPosition(self.log.position)
+    }
+
     /// Ties the position to the rest, so that no edited cursor can point into the middle of a record.
     fn check(&self) -> u32 {
         crate::checksum::checksum(&[], [self.next.0, self.log.digest]) as u32

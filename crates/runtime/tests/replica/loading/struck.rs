@@ -3,7 +3,6 @@
 use super::*;
 use crate::exports::{exported, exported_while_running, while_running};
 use crate::gauges::sweep;
-use twinlaw_history::{Formats, Item, seal_suffix};
 use twinlaw_laws::STRUCK_HOLD;
 use twinlaw_runtime::{Filter, Replica, Upkeep};
 
@@ -34,10 +33,7 @@ impl Shop {
     }
 
     pub(super) fn finalise(&self) {
-        let packs = seal_suffix(&self.site.root, None, vec![Item::Decree(Formats::FINALISED.decree())], false).unwrap();
-        let mut spool = self.plant.store().spool();
-        packs.iter().for_each(|pack| spool.append_pack(pack.bytes()).unwrap());
-        admit(&self.plant, verified(&self.plant, spool));
+        self.site.finalise(&self.plant);
         self.sync();
     }
 

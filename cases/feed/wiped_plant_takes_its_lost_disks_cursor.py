@@ -1,11 +1,9 @@
 """A plant's feed shows a release that only that plant has. The plant is wiped and leaps, and the follower goes on from its cursor.
 
-The plant's floor has passed that cursor by then, so it cannot tell that the cursor is from another log.
+The plant's floor has passed that cursor by then, so its log cannot show that the cursor is from another.
 
 Right: the plant refuses the cursor, or its feed names the part again, since that is no longer released.
 """
-
-# expect: fail at times
 
 import json
 from urllib.parse import quote
