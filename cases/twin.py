@@ -6,7 +6,6 @@ import json
 import os
 import random
 import shutil
-import socket
 import subprocess
 import sys
 import tempfile
@@ -20,7 +19,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
-from launcher import NodeProcess
+from launcher import NodeProcess, claim_port
 
 Json = dict[str, Any]
 # The first keeps no list of the plants that count, and the others keep none in a fleet of one.
@@ -53,17 +52,8 @@ def until(holds: Callable[[], object], what: str, seconds: float = 60) -> None:
     sys.exit(f"not within {seconds} s: {what}")
 
 
-# Below the range that the kernel hands to outgoing connections. Cases that run side by side each get a share.
-PORT_RANGE = range(*map(int, os.environ.get("CASE_PORTS", "10000-30000").split("-")))
-PORTS = iter(random.sample(PORT_RANGE, len(PORT_RANGE)))
-
-
 def free_address() -> str:
-    for port in PORTS:
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind(("127.0.0.1", port))
-            return f"127.0.0.1:{port}"
-    raise RuntimeError("no free port")
+    return f"127.0.0.1:{claim_port()}"
 
 
 class Peer(Protocol):
@@ -86,8 +76,14 @@ class Node:
         options: Sequence[str] = (),
         env: dict[str, str] | None = None,
     ) -> "Node":
-        self.launch(*peers, core=core, options=options, env=env)
-        until(lambda: self.status()["ready"] or not ready, f"{self.data.name} starts")
+        process = self.launch(*peers, core=core, options=options, env=env)
+        try:
+            until(lambda: self.status()["ready"] or not ready, f"{self.data.name} starts")
+        except SystemExit as end:
+            why = process.last_words() or "it gives no status"
+            with contextlib.suppress(OSError):
+                why = self.status().get("waiting_for")
+            sys.exit(f"{end.code} ({why})")
         if ready:
             self.await_founding()
         return self

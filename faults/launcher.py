@@ -2,12 +2,33 @@
 
 import contextlib
 import os
+import random
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 POLL_S = 0.005
+# Above the ports of `twinlaw fleet`, and below those that the kernel hands to outgoing connections.
+PORTS = range(16_384, 32_768)
+_claims: list[socket.socket] = []
+
+
+def claim_port() -> int:
+    """A free port that no other caller gets while this process lives, so a node can be down and come back to it.
+
+    The claim is a name in the kernel's abstract namespace, which ends with the process.
+    """
+    for port in random.SystemRandom().choices(PORTS, k=1_000):
+        claim = socket.socket(socket.AF_UNIX)
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            claim.bind(f"\0twinlaw-test-port-{port}")
+            probe.bind(("", port))
+            _claims.append(claim)
+            return port
+        claim.close()
+    raise OSError("no free port")
 
 
 class NodeProcess(subprocess.Popen[bytes]):
