@@ -65,7 +65,7 @@ Neither kept up, since each list had grown to 700,000 entries. With the budget, 
 
 ## Measurements
 
-`cases/plants/slow_or_dead_archive.py` ages three real plants by 160 shifts within 64 MiB. It empties their caches, and adds 30 ms to each opening of a file in the archive. Later it kills and starts them,
+`cases/archive/slow_or_dead_archive.py` ages three real plants by 160 shifts within 64 MiB. It empties their caches, and adds 30 ms to each opening of a file in the archive. Later it kills and starts them,
 and makes the archive fail and then hang. This is one run, on a 32-core machine with a load average over 100 from other work.
 
 | what | aim | median | worst |

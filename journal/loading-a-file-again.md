@@ -27,7 +27,7 @@ The tablet goes by two facts, and otherwise refuses. It remembers each text that
   memos, and an operator removes the record of a loss, so a lost file read as "already recorded". A row is now skipped only if its lane has it.
   A disk budget must therefore note which lanes it let go of, and skip the rows of `Known::rows` there.
 - **Ties were worked out again** after old rows were left out. In a load they go by places in the call, which keep their gaps, so that made a result incomplete.
-- **A value of JSON Lines with no `at` counted as undated,** which refused `cases/starts/withheld_part_takes_no_file.py`. Such a value says that it was taken just now. It is later than
+- **A value of JSON Lines with no `at` counted as undated,** which refused `cases/tablets/withheld_part_takes_no_file.py`. Such a value says that it was taken just now. It is later than
   another format's results. It is not later than other JSON Lines, or a corrected file of them would count both values.
 - **The simulator's checker allowed one refusal after a lost disk.** In one seed a wiped tablet loaded its log, and then fetched its earlier life's rows, which refused the next load. The refusal is right.
 

@@ -24,9 +24,9 @@ Looking up only the dropped eras' lists of photos would have been cheaper, but a
 
 Neither failure of the buckets is traced to the server, the proxy or the plants. With no proxy and no load, a fleet of `cb3e7c20` was upgraded over the same kind of server, and each bucket verified and exported every photo.
 
-At the buckets, `feed` broke on [a refused cursor](../cases/known/cursor_is_refused_after_letting_go_and_a_kill.py), which `cb3e7c20` refuses too.
+At the buckets, `feed` broke on [a refused cursor](../cases/feed/cursor_is_refused_after_letting_go_and_a_kill.py), which `cb3e7c20` refuses too.
 In `eras-restores`, a plant's feed had shown four entries that are not in the final history. The plant was wiped, took the old cursor, and did not name that part again. `Place::is_stale` cannot judge a cursor below the floor, and goes by its era alone.
-[A case](../cases/archive/wiped_plant_takes_its_lost_disks_cursor.py) shows that with a release, in `cb3e7c20` too. It is open. A cursor could name the plant's disk, and a mismatch below the floor could then be refused.
+[A case](../cases/feed/wiped_plant_takes_its_lost_disks_cursor.py) shows that with a release, in `cb3e7c20` too. It is open. A cursor could name the plant's disk, and a mismatch below the floor could then be refused.
 
 A wrong guess: `archive verify` twice said that an era could not be written again, which looked like a lost object. Both times the program had been replaced during the run by a later one, whose format 3 has one more kind of term. Each build verified the eras that it had written.
 

@@ -10,11 +10,10 @@ import http.client
 import socket
 import ssl
 
-from _bench import CONTROL
-
 import twin
 from network import Relay, port
 from outcome import verdict
+from splits import CONTROL
 
 CALLED = "127.0.0.2"
 

@@ -4,5 +4,5 @@
 - **How it showed:** A findings table over 10,000 parts of 64 KiB took over 1 GB.
 - **Cause:** A step was sized by its entries alone.
 - **Fix:** Each 256 bytes of a lane count as an entry, if that makes more.
-- **Test:** `cases/stress/table_of_long_flags_is_held_in_memory.py`.
+- **Test:** `cases/limits/table_of_long_flags_is_held_in_memory.py`.
 - **Cost:** None for ordinary parts.

@@ -8,7 +8,7 @@
 
 **Fix.** The store keeps the last declaration of each branch. A start hears the keepers of each, and its own list takes over from them all. A note then closes them for this disk. Repeating a declaration in each tick until it was the highest is gone.
 
-**Test.** `cases/known/abandoned_branch_names_the_keepers.py`.
+**Test.** `cases/stranded/abandoned_branch_names_the_keepers.py`.
 
 **Cost.** The first start after a fork, and each start with a lost disk, also waits for the other branch's keepers.
 

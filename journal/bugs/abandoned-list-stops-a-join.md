@@ -8,5 +8,5 @@
 
 **Fix.** A joining plant no longer looks at the others' lists. It [waits for every plant that counts](image-from-before-the-first-tick.md), so the wait is now the rule, and `retire` ends it.
 
-**Test.** `cases/starts/abandoned_list_stops_a_join.py`. At first it passed in one run of ten, in which the plant went on from the branch that had the list.
+**Test.** `cases/members/abandoned_list_stops_a_join.py`. At first it passed in one run of ten, in which the plant went on from the branch that had the list.
 It now makes the other branch the higher. The first guess, that the list had yet to be declared, was wrong.

@@ -6,6 +6,6 @@ The tester `t-record`, a model, reproduced this lead. Giving up one tablet showe
 
 **Fix.** Files are cut into single shifts and ticks before they are shelved, as in [carried shifts stay tied](carried-shifts-stay-tied.md).
 
-**Test.** `cases/record/adopt_name_halves_another_writers_shift.py`, which fails at the last release.
+**Test.** `cases/stranded/adopt_name_halves_another_writers_shift.py`, which fails at the last release.
 
 **Cost.** None beyond that change.

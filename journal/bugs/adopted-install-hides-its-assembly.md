@@ -8,7 +8,7 @@
 
 **Fix.** A plant that adopts one half of an install or a removal first puts the assembly on hold, with a text that says how to mend it.
 
-**Test.** `adopting::an_assembly_is_held_if_only_half_of_an_install_survives`, its twin for a removal, and `cases/starts/adopted_install_hides_its_assembly.py`.
+**Test.** `adopting::an_assembly_is_held_if_only_half_of_an_install_survives`, its twin for a removal, and `cases/feed/adopted_install_hides_its_assembly.py`.
 
 **Cost.** The hold stays if the other half comes later, and a person lifts it.
 

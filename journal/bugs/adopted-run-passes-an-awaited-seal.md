@@ -13,7 +13,7 @@
 **Cost.** Such a release waits for that seal, or for a second revocation.
 
 **Later.** A tester showed that this wait had no end if the awaited seal was itself adopted, and named alone by `--last-seal`. The seals before it are now found through the proofs of adopted runs.
-The test is `cases/starts/second_revoke_awaits_an_adopted_seal.py`. Across a pack of which no run was adopted, the operator must still name the seals on both sides.
+The test is `cases/revoking/second_revoke_awaits_an_adopted_seal.py`. Across a pack of which no run was adopted, the operator must still name the seals on both sides.
 
 Every release also waited if the revoked writer was a plant that had ever recalled a gauge. Now only an end of a recall does that, and it still stops them all.
 The test is `no_release_waits_for_a_trusted_seal_that_could_change_nothing_for_it`.

@@ -8,6 +8,6 @@
 
 **Fix.** The copy gets the list that was in force at its last view of the log.
 
-**Test.** `cases/operator/backup_during_follow_shows_half_an_order.py`.
+**Test.** `cases/backups/backup_during_follow_shows_half_an_order.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Each file is synced before it is hashed, and the store's folder after that. `restore` keeps no hashes, so its unsynced marks are harmless. `send`, `export` and the other commands already synced their files.
 
-**Test.** `cases/operator/backup_leaves_nothing_unsynced.py`.
+**Test.** `cases/backups/backup_leaves_nothing_unsynced.py`.
 
 **Cost.** One more sync for each file of a backup.

@@ -14,4 +14,4 @@
 
 **The same again.** Another tester, a model, found that a writer which builds on two lost shifts, or on one with a much higher number, was still adopted only once it paused.
 Where only an entry was known to be missing, any new suffix of the tablet left doubt. Now a tablet's suffix leaves doubt about an entry only if one of its runs could hold that entry.
-One that goes on from a listed suffix is no twin, and leaves doubt only about its own numbers. `cases/starts/busy_writer_of_two_lost_shifts_is_not_adopted.py` shows it.
+One that goes on from a listed suffix is no twin, and leaves doubt only about its own numbers. `cases/stranded/busy_writer_of_two_lost_shifts_is_not_adopted.py` shows it.

@@ -13,4 +13,4 @@ In the second, showing the flag would break up a shift that could have been whol
 
 **What was tried.** The first design adopted after a timeout, and [showed pieces of sound shifts](../gone-for-good.md#the-problem).
 
-**Test.** `cases/known/bystander_waits_for_an_operator.py`, which is expected to fail.
+**Test.** `cases/stranded/bystander_waits_for_an_operator.py`, which is expected to fail.

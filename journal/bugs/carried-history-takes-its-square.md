@@ -8,6 +8,6 @@
 
 **Fix.** It notes only the writer, and gathers the parts once, when it asks.
 
-**Test.** `cases/stress/carried_history_takes_its_square.py`, which judges processor time and so is run by hand.
+**Test.** `cases/limits/carried_history_takes_its_square.py`, which judges processor time and so is run by hand.
 
 **Cost.** None.

@@ -14,4 +14,4 @@ This is [a limit](../rows-that-count-twice.md).
 **Fix.** None was built. A refusal would have to last until every tablet of the fleet has synced since the wipe, which is never if one is lost. A record of hand-overs goes with the store.
 So only the laws could mend this, by taking the two rows for copies. An untimed row would need a mark of its writer and of its file's text up to that row, and the laws would have to compare such rows without their times.
 
-**Test.** `cases/known/carried_load_counts_twice_after_a_wipe.py` is marked as a limit.
+**Test.** `cases/reloads/carried_load_counts_twice_after_a_wipe.py` is marked as a limit.

@@ -8,7 +8,7 @@
 
 **Fix.** When a link to a plant ends, a shelved tick counts as no copy until a plant that is still linked has confirmed all that the log had then.
 
-**Test.** `cases/starts/copies_count_a_wiped_plants_word.py`.
+**Test.** `cases/orders/copies_count_a_wiped_plants_word.py`.
 
 **Cost.** For a second or two after a link ends, a receipt waits for a keeper to admit its tick.
 

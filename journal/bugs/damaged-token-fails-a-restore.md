@@ -8,6 +8,6 @@
 
 **Fix.** Such a file gets a warning of its own.
 
-**Test.** `cases/operator/damaged_token_fails_a_restore.py`.
+**Test.** `cases/backups/damaged_token_fails_a_restore.py`.
 
 **Cost.** None.

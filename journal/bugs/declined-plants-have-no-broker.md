@@ -7,6 +7,6 @@ copy.
 
 **Fix.** It asks again at the first dial that fails after 10 s.
 
-**Test.** The case, `cases/record/declined_plants_have_no_broker.py`.
+**Test.** The case, `cases/links/declined_plants_have_no_broker.py`.
 
 **Cost.** While a plant is down, each other plant costs each of its brokers two handshakes every 10 s.

@@ -7,6 +7,6 @@ A model found it, as the tester `review`. Four plants listened on `0.0.0.0` and 
 **Fix.** On a link over IPv6, such a plant states the IPv4 address of the link's own interface, to its peer and to a broker. Listening on IPv6 as well would have opened a port that the operator had
 not asked for. A listener on `[::]` now takes IPv4 whatever the machine's default is.
 
-**Test.** `cases/review/dual_stack_plants_never_meet.py`. Nothing tests the listener on a machine with the other default.
+**Test.** `cases/links/dual_stack_plants_never_meet.py`. Nothing tests the listener on a machine with the other default.
 
 **Cost.** Two such plants behind NAT that have the same private IPv4 address now need different ports, or `--advertise`.

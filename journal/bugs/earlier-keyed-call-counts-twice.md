@@ -21,7 +21,7 @@ Release 0.1.0 wrote nothing of the key into history, and the backup is from befo
 1. The tablet saves +10 under the key `a`, syncs and is restored. It gets +10 under `a` again. The total must be 10.
 2. The tablet saves +10 under the key `b`, syncs and is restored. It gets +10 under `a`. The total must be 20.
 
-`cases/known/earlier_keyed_call_counts_twice.py` shows the first. Waiting brings no more evidence, since the only trace of the key was in the lost folder.
+`cases/upgrade/earlier_keyed_call_counts_twice.py` shows the first. Waiting brings no more evidence, since the only trace of the key was in the lost folder.
 To take equal patches for copies would lose a saved count in the second.
 
 A refusal would not do either. The tablet is offline and holds no trace of the call, so it would have to refuse every keyed call until it has synced. Apps send a key with each call, so

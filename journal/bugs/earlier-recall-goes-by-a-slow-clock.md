@@ -29,7 +29,7 @@ of each part that was measured after a recall. The log's order proves nothing am
 The first fix made two wrong answers of its own, both on the safe side. In each pair, the first history needs P's value void, and the second needs it to count.
 Every node has all the entries, so waiting tells nothing more.
 
-A split, in `cases/starts/split_at_an_earlier_recalls_end_makes_escapes.py`:
+A split, in `cases/upgrade/split_at_an_earlier_recalls_end_makes_escapes.py`:
 
 1. Plant B is cut off. P is measured offline at 10:00, while the recall is open. At 10:10 B voids a value on Q. At 10:30 plant A, which is an hour slow, ends the recall. P's value then reaches A.
 2. Plant B is cut off. At 09:30 A ends the recall. P is measured at 10:00, and that reaches A. At 10:10 B voids a value on Q.

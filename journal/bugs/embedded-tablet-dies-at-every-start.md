@@ -13,4 +13,4 @@
 **Cost.** A start reads all of both. Under `twinlaw serve`, which catches the signal, it reads up to 256 MiB of each.
 
 **Later.** At first only tablets did that, and only up to that size. The `known` tester, a model, showed it for a plant in
-`cases/known/embedded_plant_dies_at_every_start.py`.
+`cases/clients/embedded_plant_dies_at_every_start.py`.

@@ -18,4 +18,4 @@ A part that the app had only read needed [a further fix](listener-misses-a-part-
 
 **Cost.** A subscriber that pauses across a change of list, a letting go and a restart is given each name that the tablet has ever let go of, once. If damage has taken those names, its cursor gets 409.
 
-**Tests.** Four scripted tests in the simulator's `showing.rs`, and a subscriber with random pauses in its seeded one. `cases/recalls/feed_forgets_a_part_let_go_after_a_restart.py` shows it on processes.
+**Tests.** Four scripted tests in the simulator's `showing.rs`, and a subscriber with random pauses in its seeded one. `cases/feed/feed_forgets_a_part_let_go_after_a_restart.py` shows it on processes.

@@ -9,4 +9,4 @@
 - **Cost.** A clock that is an hour slow gives the same bytes as a file that was an hour on its way. So a recall also voids the sound values of such a file that are dated up to that hour before its `since`.
   An earlier release cannot read a tablet's file. A pack on a standing link takes about 12 more bytes, and a carrier writes a note for it.
 - **Changed test.** `cases/disk/earlier_tablets_correction_loses_to_a_moved_one.py` gives an earlier release the file both as written and without its clocks. It must refuse both, the second for its schema.
-- **A limit.** That cost can make a false escape: `cases/known/file_on_its_way_makes_an_escape.py`. The fix stays, since without it a recall spares a slow tablet's bad values.
+- **A limit.** That cost can make a false escape: `cases/reloads/file_on_its_way_makes_an_escape.py`. The fix stays, since without it a recall spares a slow tablet's bad values.

@@ -9,6 +9,6 @@ And if a run of that shift was stranded, each `receive` at both sites failed for
 
 **Fix.** A file has each unsealed pack of the shelf once. A shift that is already stranded or adopted at the receiver counts as known.
 
-**Test.** `sites_that_trade_files_do_not_multiply_a_deferred_shifts_photo`, in the simulator's `delivery.rs`, and `cases/operator/stranded_shift_spoils_every_file.py`.
+**Test.** `sites_that_trade_files_do_not_multiply_a_deferred_shifts_photo`, in the simulator's `delivery.rs`, and `cases/stranded/stranded_shift_spoils_every_file.py`.
 
 **Cost.** `send` hashes the photos that it sorts. Each file still has a stranded shift, with its photos.

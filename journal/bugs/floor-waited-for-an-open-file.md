@@ -6,6 +6,6 @@ A model that tested `f2223b22` found it. The plant stayed at 44 MiB of 32, thoug
 
 **Fix.** A plant whose floor waits for such a twin closes the file, takes a checkpoint, and asks for an era.
 
-**Test.** `cases/plants/repeated_call_keeps_a_plant_over_its_budget.py`. The simulator no longer excuses such a floor.
+**Test.** `cases/archive/repeated_call_keeps_a_plant_over_its_budget.py`. The simulator no longer excuses such a floor.
 
 **Cost.** One small file and one small era each time.

@@ -13,6 +13,6 @@ A listing that began in the wait did the same on its next page: an assembly read
 
 **Not chosen.** The tablet could refuse to name a frontier. But with no link, `send --after` that frontier is how it asks for the packs that end its wait.
 
-**Test.** `cases/starts/frontier_names_half_an_order.py`. In the simulator's `delivery/between_tablets.rs`: `no_node_reads_a_withheld_part_at_a_frontier_from_that_time` and `a_withheld_component_is_not_shown_later_by_a_listing_or_a_frontier_from_that_time`.
+**Test.** `cases/orders/frontier_names_half_an_order.py`. In the simulator's `delivery/between_tablets.rs`: `no_node_reads_a_withheld_part_at_a_frontier_from_that_time` and `a_withheld_component_is_not_shown_later_by_a_listing_or_a_frontier_from_that_time`.
 
 **Cost.** The frontier has one more field, as long as the old list. One that an earlier release wrote lacks it, and reads as before, even if it names half of an order.

@@ -22,4 +22,4 @@ shows in the older part alone, as does any order from before the list grew. The 
 The tests are `a_part_that_joins_a_list_is_served_if_a_shift_that_the_plant_has_deferred_has_nothing_more_for_it` and `only_the_parts_that_a_deferred_shift_writes_to_wait`. Each refused try reads those suffixes again.
 
 Handing the plant the run does not help: it has it already, as a loose lane, and cannot read it. The plant [now adds the rest of a deferred shift](joined-part-waits-for-a-deferred-shift.md) where it can. Two waits stay, which [the guarantees](../../spec/assumptions.md#lost-causes) give.
-`cases/known/joined_part_waits_for_an_operator.py` shows one. Seeded runs play the operator only for those two, and count it as an excuse, after they have checked that all other parts were served.
+`cases/stranded/joined_part_waits_for_an_operator.py` shows one. Seeded runs play the operator only for those two, and count it as an excuse, after they have checked that all other parts were served.

@@ -13,5 +13,5 @@
 
 **Cost.** The tablet's later patches on that part build on the shift, and wait with it at the plant, as its patches on the first part do. The runs are held in memory, so past 48 MiB, or 4 MiB in one run, the part waits as before.
 
-**What stays.** If the run for the joining part lacks a cause, no tablet can admit it, and the lane without it is half of the shift. `cases/known/joined_part_waits_for_an_operator.py` shows that.
+**What stays.** If the run for the joining part lacks a cause, no tablet can admit it, and the lane without it is half of the shift. `cases/stranded/joined_part_waits_for_an_operator.py` shows that.
 If the plant has only a loose run, a shift that also wrote to the joining part looks the same as one that did not.

@@ -9,6 +9,6 @@ that read as zeros, and neither that node nor the restored one would start with 
 `backup` fails on a certificate or key whose bytes the disk has lost. A start takes both from `spare/`, or else makes a new pair. An `enrol` or `init` that failed after it wrote `key`, as on a full disk, refused its
 retry too. It now removes what it wrote.
 
-**Test.** `cases/operator/damaged_certificate_stops_a_node.py`, and the last three in the runtime's `folder/tests.rs`. That of the restore builds each state by hand, since the renames are microseconds apart.
+**Test.** `cases/disk/damaged_certificate_stops_a_node.py`, and the last three in the runtime's `folder/tests.rs`. That of the restore builds each state by hand, since the renames are microseconds apart.
 
 **Cost.** None. A flipped bit in the API's key is found only by the next start, which makes a new pair: `a_node_makes_a_new_certificate_only_if_its_own_is_unusable`.

@@ -26,4 +26,4 @@ A tester, a model, then saw that a trial cannot give the end of a release its [c
 
 **Cost.** Such a release can be refused while tablets keep writing to its components. Its receipt has the time at which its trial began.
 
-**Tests.** `trials.rs` among the replica's tests, `a_cold_hold_shares_its_job_with_no_other_kind_of_order`, and `cases/stress/deep_releases_hold_up_a_hold.py`.
+**Tests.** `trials.rs` among the replica's tests, `a_cold_hold_shares_its_job_with_no_other_kind_of_order`, and `cases/limits/deep_releases_hold_up_a_hold.py`.

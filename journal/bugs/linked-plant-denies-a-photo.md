@@ -8,6 +8,6 @@
 
 **Fix.** A plant that was not ready answers `catching-up` whenever it cannot give the photo.
 
-**Test.** `cases/starts/waiting_plant_denies_a_photo.py`, which failed before.
+**Test.** `cases/archive/waiting_plant_denies_a_photo.py`, which failed before.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** One function makes both.
 
-**Test.** `cases/record/listings_cursor_outlives_a_restore.py`.
+**Test.** `cases/feed/listings_cursor_outlives_a_restore.py`.
 
 **Cost.** A tablet with unsealed patches saves one note at the first listing after a start.

@@ -8,6 +8,6 @@
 
 **Fix.** Libraries log nothing finer than `info`.
 
-**Test.** `cases/operator/log_has_no_password.py`.
+**Test.** `cases/archive/log_has_no_password.py`.
 
 **Cost.** `--log debug` no longer shows the S3 client's connections.

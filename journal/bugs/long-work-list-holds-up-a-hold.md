@@ -10,4 +10,4 @@ This bug is open.
 
 **Fix.** None yet. The plant could apply a long statement in slices, and answer after the last.
 
-**Test.** `cases/stress/long_work_list_holds_up_a_hold.py`, which is expected to fail.
+**Test.** `cases/limits/long_work_list_holds_up_a_hold.py`, which is expected to fail.

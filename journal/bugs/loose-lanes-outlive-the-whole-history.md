@@ -11,6 +11,6 @@ A fetch of such a lane starts a survey of the shelf, which otherwise comes once 
 
 **What failed.** Noting them at the plant's hello was too late, since a sync asks for its list before that.
 
-**Test.** `loose_lanes_that_are_off_the_list_leave_the_shelf_once_a_plant_has_admitted_them`, in the simulator's `delivery/carriers.rs`, and `cases/known/loose_lanes_outlive_the_whole_history.py`.
+**Test.** `loose_lanes_that_are_off_the_list_leave_the_shelf_once_a_plant_has_admitted_them`, in the simulator's `delivery/carriers.rs`, and `cases/stranded/loose_lanes_outlive_the_whole_history.py`.
 
 **Cost.** The tablet holds those lanes in its log. If the plant admits the runs only later, they stay until the next sync or link.

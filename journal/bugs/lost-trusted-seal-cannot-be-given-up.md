@@ -8,6 +8,6 @@
 
 **Fix.** Where the plant lacks the earlier revocation's seal, a lower number is enough. If that seal comes after all, both revocations hold.
 
-**Test.** `cases/operator/lost_trusted_seal_cannot_be_given_up.py`.
+**Test.** `cases/revoking/lost_trusted_seal_cannot_be_given_up.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** A plant puts the enrolment of a tablet that links into its next tick, and ticks at once if the name is known or a revocation asks. A frontier
 names such tablets. `revoke` then wants `--id`.
 
-**Test.** `cases/review/old_copy_revokes_the_predecessor.py`.
+**Test.** `cases/revoking/old_copy_revokes_the_predecessor.py`.
 
 **Cost.** About 300 bytes for each tablet. A device that has never linked to a plant is known only to the folder that enrolled it.

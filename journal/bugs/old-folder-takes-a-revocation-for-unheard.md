@@ -9,6 +9,6 @@ With that copy, `revoke --id --frontier` of another device is refused, since "th
 
 **Fix.** If the folder lacks a seal of the root that the frontier names, the command only names the other device. The first draft refused no file at all, which made [a worse bug](revocation-file-lifts-a-refusal.md).
 
-**Test.** `cases/operator/received_revocation_stops_an_old_folder.py`, which failed before.
+**Test.** `cases/revoking/received_revocation_stops_an_old_folder.py`, which failed before.
 
 **Cost.** With such a folder, an operator who overlooks the warning can put an unused revocation in force.

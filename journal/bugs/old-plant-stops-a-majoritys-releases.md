@@ -10,6 +10,6 @@
 
 The second step at first applied wherever the peer had no sets. The tester `t-core4`, a model, then got a release over a hold by breaking a first link once.
 
-**Test.** `cases/starts/old_plant_stops_a_majoritys_releases.py`.
+**Test.** `cases/upgrade/old_plant_stops_a_majoritys_releases.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The evidence lists each gauge's measurements.
 
-**Test.** `cases/stress/one_order_of_voids_holds_up_the_plant.py`, by hand, since it judges by time.
+**Test.** `cases/limits/one_order_of_voids_holds_up_the_plant.py`, by hand, since it judges by time.
 
 **Cost.** 4 bytes of memory for each measurement.

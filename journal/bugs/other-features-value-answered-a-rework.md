@@ -6,5 +6,5 @@
 - **Fix.** A file with a `No.` is refused if it has fewer repeats of a characteristic than its part, and one of them would make up for a reworked or voided value by its place alone.
   A row for each repeat ends the refusal, and so does `--ignore No.`
 - **Set aside.** To take `No.` for the sample, or to refuse repeats that differ in it, would break each log in which it counts rows.
-- **Test.** `cases/clients/other_features_value_answers_a_rework.py`, and `a_numbered_row_among_fewer_repeats_makes_up_for_no_other_rows_value`.
+- **Test.** `cases/files/other_features_value_answers_a_rework.py`, and `a_numbered_row_among_fewer_repeats_makes_up_for_no_other_rows_value`.
 - **Cost.** The right row, alone in such a file, is refused too. A lone row with no `No.` is still taken for the first repeat, since its file says nothing else.

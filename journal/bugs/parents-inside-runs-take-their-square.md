@@ -8,7 +8,7 @@
 
 **Fix.** All such parents of a lane are looked for at once, in the suffix and then in the log, so each run is loaded once. That shift now takes 0.35 s.
 
-**Test.** `cases/stress/parents_inside_runs_take_their_square.py`, which judges processor time and so is run by hand. The store's `each_of_many_parents_inside_runs_is_looked_for_in_the_suffix_and_in_the_log` checks the outcomes.
+**Test.** `cases/limits/parents_inside_runs_take_their_square.py`, which judges processor time and so is run by hand. The store's `each_of_many_parents_inside_runs_is_looked_for_in_the_suffix_and_in_the_log` checks the outcomes.
 
 **Cost.** A suffix that lacks one parent has all its doubtful parents in that lane looked for.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A plant that returns counts only once every plant that counts has saved that, and a release needs over half. [The journal](../which-plants-count.md) has the design.
 
-**Test.** `cases/starts/plant_returns_to_one_half.py`, and `no_release_misses_a_majority_while_retired_plants_return` beside the roster.
+**Test.** `cases/members/plant_returns_to_one_half.py`, and `no_release_misses_a_majority_while_retired_plants_return` beside the roster.
 
 **Cost.** Exactly half of a fleet no longer releases, so neither plant of two does while the other is down.
 

@@ -8,6 +8,6 @@
 
 **Fix.** On a tablet's link, data of any transfer counts as progress for all of them.
 
-**Test.** `cases/starts/queued_transfers_are_sent_again.py`, which takes minutes and so is run by hand.
+**Test.** `cases/links/queued_transfers_are_sent_again.py`, which takes minutes and so is run by hand.
 
 **Cost.** A tablet that withholds one transfer loses its turn only once it has stopped sending the others.

@@ -1,6 +1,6 @@
 # Recent parts needed the archive
 
-The manual said that recent parts need no archive. There were five ways in which they did. The first was why `cases/plants/slow_or_dead_archive.py` failed now and then. Its cache was thought to be too small, until more room changed nothing.
+The manual said that recent parts need no archive. There were five ways in which they did. The first was why `cases/archive/slow_or_dead_archive.py` failed now and then. Its cache was thought to be too small, until more room changed nothing.
 
 | cause | fix |
 | --- | --- |

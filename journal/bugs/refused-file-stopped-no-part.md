@@ -8,6 +8,6 @@
 
 **Fix.** [Flags stand in](../stand-ins.md) for the failures until the file is loaded.
 
-**Test.** `loading/refused.rs` in the runtime's tests, and `cases/clients/refused_file_stops_its_failing_part.py`.
+**Test.** `loading/refused.rs` in the runtime's tests, and `cases/files/refused_file_stops_its_failing_part.py`.
 
 **Cost.** The trail keeps a flag and its withdrawal for each failure. A refusal reads the lanes of the file's parts.

@@ -8,4 +8,4 @@
 
 **Fix.** [Loading as one transaction](../loading-a-file-again.md). Any result from a file refuses a row that is not dated after it, whatever the names.
 
-**Test.** `cases/clients/files_of_earlier_releases_count_once.py`.
+**Test.** `cases/files/files_of_earlier_releases_count_once.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The node waits for a field that the replica drops last. A leap and a tablet wait in the same way.
 
-**Test.** `cases/plants/plant_that_reopens_beside_a_read_exits.py`.
+**Test.** `cases/sick/plant_that_reopens_beside_a_read_exits.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ A model found it, as the tester `starts`. It failed with "Address already in use
 
 **Fix.** It is waited for.
 
-**Test.** The case, `cases/starts/reopening_plant_exits.py`.
+**Test.** The case, `cases/sick/reopening_plant_exits.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The note that closes [an abandoned branch](abandoned-branch-names-the-keepers.md) closes a predecessor's declaration too.
 
-**Test.** `cases/plants/replaced_plant_waits_for_old_keepers.py`.
+**Test.** `cases/members/replaced_plant_waits_for_old_keepers.py`.
 
 **Cost.** None.

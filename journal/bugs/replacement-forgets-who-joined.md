@@ -8,7 +8,7 @@
 
 **Fix.** It always joins, which takes over half.
 
-**Test.** `cases/starts/replacement_forgets_who_joined.py` and `replacement_misses_the_revocation.py`. The first one's new plants are started alone, since [a join in that split](snapshot-forgets-who-joined.md) now waits.
+**Test.** `cases/members/replacement_forgets_who_joined.py` and `replacement_misses_the_revocation.py`. The first one's new plants are started alone, since [a join in that split](snapshot-forgets-who-joined.md) now waits.
 
 **Cost.** In a fleet of three, a replacement waits for both of the others, as it already did after a revocation.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It does so only while its predecessor counts. Otherwise it joins, which takes over half.
 
-**Test.** `cases/starts/replacement_joins_one_half.py`.
+**Test.** `cases/members/replacement_joins_one_half.py`.
 
 **Cost.** In a fleet of three, the replacement of a revoked plant waits for both of the others.

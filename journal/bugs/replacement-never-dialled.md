@@ -6,6 +6,6 @@ A model found it, as the tester `plants`. Two plants that could only dial out ne
 
 **Fix.** Such an address is dialled while another plant is said to be there and has not been found.
 
-**Test.** `cases/plants/replacement_never_dialled.py`, and `a_plant_is_looked_for_at_an_address_that_was_that_of_one_which_is_linked_elsewhere`.
+**Test.** `cases/links/replacement_never_dialled.py`, and `a_plant_is_looked_for_at_an_address_that_was_that_of_one_which_is_linked_elsewhere`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** The tablet offers such a tip back, and its sync waits for the answer. That costs one round trip, once after a restore. Taking the pack as proof could have called a photo delivered that no plant has.
 
-**Test.** `cases/operator/restored_tablet_counts_a_fetched_photo.py`.
+**Test.** `cases/backups/restored_tablet_counts_a_fetched_photo.py`.

@@ -9,6 +9,6 @@ The same `revoke` with `--data` was then not refused, and a released part read `
 
 **Fix.** A file is refused too, unless the frontier names a seal of the root that the folder lacks.
 
-**Test.** `cases/operator/revocation_file_lifts_the_refusal_at_a_plant.py`, which failed before.
+**Test.** `cases/revoking/revocation_file_lifts_the_refusal_at_a_plant.py`, which failed before.
 
 **Cost.** After `revoke --output --last-seal`, a second device can be revoked only with a frontier from after the first file was received.

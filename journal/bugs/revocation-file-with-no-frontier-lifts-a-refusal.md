@@ -11,4 +11,4 @@ The same `revoke` with `--data` then only warned, and a released part read `esca
 command handed over the whole chain. A command now hands over the chain only up to its own decree. So the first revocation carries no other, and the operator names the devices in turn,
 with no new option. A file that a node wrote is never refused, since its decrees are in force there.
 
-**Test.** `cases/operator/revocation_file_with_no_frontier_lifts_the_refusal.py`.
+**Test.** `cases/revoking/revocation_file_with_no_frontier_lifts_the_refusal.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** It goes by their ids.
 
-**Test.** `cases/review/revoke_overlooks_a_replaced_plant.py`.
+**Test.** `cases/revoking/revoke_overlooks_a_replaced_plant.py`.
 
 **Cost.** A replaced plant must be revoked before any other device can be, or that needs `--allow-stale`.

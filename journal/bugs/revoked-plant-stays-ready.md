@@ -8,7 +8,7 @@
 
 **Fix.** It also stops when a plant ends a link by saying that it is revoked.
 
-**Test.** `cases/review/revoked_plant_stays_ready.py`.
+**Test.** `cases/revoking/revoked_plant_stays_ready.py`.
 
 The test `a_revoked_plants_later_receipts_are_held…` had a revoked plant take an order just after it was told. It now demands that the plant stops, and has it take that order while no other plant runs.
 

@@ -1,6 +1,6 @@
 # A list of scattered parts took the cache from all recent lots
 
-`cases/plants/slow_or_dead_archive.py` showed it: after a restart beside a hanging archive, a recent lot was slow or got `archive-stalled`. A model traced it as a developer.
+`cases/archive/slow_or_dead_archive.py` showed it: after a restart beside a hanging archive, a recent lot was slow or got `archive-stalled`. A model traced it as a developer.
 
 **Cause.** The cache keeps whole pages, and kept those of the latest parts first. The case has a shift on every 20th part of 20 lots, whose pages are those of all 8,000 parts.
 After the first restart, the plant kept 739 of 19,301 recent parts, where it had kept about 7,200. Before that restart it had forgotten the scattered parts, since they did not fit at once.

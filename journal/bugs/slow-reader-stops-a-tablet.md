@@ -6,6 +6,6 @@ A model found it, as the tester `review`. A damaged tablet took no patch for as 
 
 **Fix.** The server owns its connections, and ends those that are left after that time.
 
-**Test.** The case, `cases/review/slow_reader_stops_a_tablet.py`.
+**Test.** The case, `cases/limits/slow_reader_stops_a_tablet.py`.
 
 **Cost.** The slow client gets an answer that is short of its declared length, and must ask again.

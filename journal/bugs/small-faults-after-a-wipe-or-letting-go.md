@@ -8,6 +8,6 @@
 
 **Fix.** A tablet that has run before and has no store refuses both commands, and refuses a backup until it holds something again. The command takes a withheld part as known. The concern is made from the repeated patch and its saved verdict.
 
-**Test.** `a_tablet_that_has_lost_its_store_gives_no_empty_backup`, `a_call_and_a_file_count_once_after_their_part_was_let_go_also_from_a_backup`, and `cases/clients/command_forgets_a_serial_that_was_let_go.py`.
+**Test.** `a_tablet_that_has_lost_its_store_gives_no_empty_backup`, `a_call_and_a_file_count_once_after_their_part_was_let_go_also_from_a_backup`, and `cases/files/command_forgets_a_serial_that_was_let_go.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** A consent is kept like an order. A joining plant counts another's only if it has also heard a quorum of each list of keepers that the other has in force. Any later start of that plant then hears one that knows.
 
-**Test.** `in_touch::counting::no_plant_joins_on_a_consent_that_a_snapshot_could_take_back`, and `cases/starts/snapshot_forgets_who_joined.py`. The two tests of a wiped plant joined in the same split, so their new plants now use `--start-alone`.
+**Test.** `in_touch::counting::no_plant_joins_on_a_consent_that_a_snapshot_could_take_back`, and `cases/members/snapshot_forgets_who_joined.py`. The two tests of a wiped plant joined in the same split, so their new plants now use `--start-alone`.
 
 **Cost.** A plant may be unable to join a bare majority, if three keepers of one of those plants are out of reach.
 

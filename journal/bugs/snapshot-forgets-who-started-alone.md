@@ -8,6 +8,6 @@
 
 **Fix.** The option no longer makes a plant count. [Counting](../which-plants-count.md) needs every plant that counts, so the hold in this story is with a minority, and the new plants' status says so.
 
-**Test.** `cases/starts/snapshot_forgets_who_started_alone.py`. It demands that the new plants do not count. The release itself cannot be stopped.
+**Test.** `cases/members/snapshot_forgets_who_started_alone.py`. It demands that the new plants do not count. The release itself cannot be stopped.
 
 **Cost.** None.

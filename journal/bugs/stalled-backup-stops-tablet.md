@@ -6,6 +6,6 @@ The tester `reports`, a model, found it. A tablet recorded nothing while its bac
 
 **Fix.** The records are taken under the lock, and written after it.
 
-**Test.** `cases/reports/stalled_backup_stops_tablet.py`.
+**Test.** `cases/backups/stalled_backup_stops_tablet.py`.
 
 **Cost and notes.** The journal is in memory twice for longer.

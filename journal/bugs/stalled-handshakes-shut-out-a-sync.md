@@ -8,6 +8,6 @@
 
 **Fix.** A connection has 0.75 s for its hello, and 2 s for the rest. The first fix gave it 0.75 s for each, and a model that tested it shut out a tablet with a round trip of 1 s.
 
-**Test.** `cases/stress/stalled_peers_shut_out_a_sync.py`, and `slow_tablet_is_shut_out_of_a_crowd.py` beside it.
+**Test.** `cases/limits/stalled_peers_shut_out_a_sync.py`, and `slow_tablet_is_shut_out_of_a_crowd.py` beside it.
 
 **Cost.** While peers have all of their files in use, a tablet whose round trip is over 2 s must dial again. Each 320 stalled connections still delay a sync by 0.75 s under that limit, or by 2 s if they have sent a hello.

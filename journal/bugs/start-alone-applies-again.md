@@ -7,6 +7,6 @@ A model found it, as the tester `starts`. A plant that had once been started wit
 
 **Fix.** The option holds only for the first opening.
 
-**Test.** The case, `cases/starts/start_alone_applies_again.py`.
+**Test.** The case, `cases/members/start_alone_applies_again.py`.
 
 **Cost.** Such a plant waits for the others after it reopens, or for a new start with the option.

@@ -10,6 +10,6 @@ the plant had noted it.
 
 **Fix.** A plant that forgets a tablet's heads forgets its tokens too. A tablet takes former lanes as dealt with only when a sync has ended level.
 
-**Test.** `past_the_limit_no_lane_goes_unless_its_tablet_is_away_and_is_named` in `held/ahead.rs`, and `cases/starts/storm_evicts_stated_heads.py`.
+**Test.** `past_the_limit_no_lane_goes_unless_its_tablet_is_away_and_is_named` in `held/ahead.rs`, and `cases/links/storm_evicts_stated_heads.py`.
 
 **Cost.** A tablet that only ever has standing links states such former lanes again on each new link, for as long as the plant lacks their packs.

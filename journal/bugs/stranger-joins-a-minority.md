@@ -10,6 +10,6 @@
 
 The tester `t-core4`, a model, then found that the site's own plant could still release. It left plants with no known tick out of an earlier set, as if they were joining. They now count there unless they say so.
 
-**Test.** `cases/starts/site_releases_beside_a_minority.py`, `cases/starts/site_with_no_link_joins_a_minority.py` and `new_plant_of_a_site_returns_to_a_minority.py`.
+**Test.** `cases/members/site_releases_beside_a_minority.py`, `cases/members/site_with_no_link_joins_a_minority.py` and `new_plant_of_a_site_returns_to_a_minority.py`.
 
 **Cost.** Releases on a side that has met such a plant wait for half of the plants that counted without it. So do those of a plant that was away while another joined.

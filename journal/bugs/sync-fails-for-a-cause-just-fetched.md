@@ -8,6 +8,6 @@
 
 **Fix.** At a tablet, an answer is put off while any waiting suffix can be tried again. The limit on that wait is as before.
 
-**Test.** `cases/operator/sync_fails_for_a_cause_just_fetched.py`, which is run by hand. Run four at a time, it failed in 3 of 4 runs before, and in none of 4 after. A test in the simulator did not show it.
+**Test.** `cases/links/sync_fails_for_a_cause_just_fetched.py`, which is run by hand. Run four at a time, it failed in 3 of 4 runs before, and in none of 4 after. A test in the simulator did not show it.
 
 **Cost.** None. A plant still looks at one chain only, since thousands of suffixes may wait there.

@@ -4,5 +4,5 @@
 - **How it showed:** The row has a heat of its own, and its comment a second one. A recall of the second finds the part, and the table lacks the row.
 - **Cause:** The second heat is only on a note of the part.
 - **Fix:** None was tried.
-- **Test:** [table_misses_a_second_heat_in_a_comment](../../cases/clients/table_misses_a_second_heat_in_a_comment.py), marked as expected to fail.
+- **Test:** [table_misses_a_second_heat_in_a_comment](../../cases/files/table_misses_a_second_heat_in_a_comment.py), marked as expected to fail.
 - **Cost:** None.

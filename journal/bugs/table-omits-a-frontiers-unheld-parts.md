@@ -5,4 +5,4 @@ A model that tested the clients found this. A tablet flagged a crack on a new pa
 A table takes its parts from the node's own catalogue, and only the frontier's chains were checked. Each lane that the frontier names under the prefix must now be
 held and shown before the table begins. Cost: those lanes are loaded once more.
 
-Test: `cases/clients/table_at_a_tablets_frontier_omits_unheld_parts.py`.
+Test: `cases/files/table_at_a_tablets_frontier_omits_unheld_parts.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** Each load clears that cache.
 
-**Test.** `cases/clients/tablet_follows_a_change_of_its_zone.py`.
+**Test.** `cases/files/tablet_follows_a_change_of_its_zone.py`.
 
 **Cost.** One look at the zone's file for each load.

@@ -6,6 +6,6 @@ The tester `reports`, a model, found it. One of two backups into one folder got 
 
 **Fix.** Making the folder is the check.
 
-**Test.** `cases/reports/two_backups_one_folder.py`, by hand, since it is a race.
+**Test.** `cases/backups/two_backups_one_folder.py`, by hand, since it is a race.
 
 **Cost and notes.** None.

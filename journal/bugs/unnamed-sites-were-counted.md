@@ -15,7 +15,7 @@ Cost: an unnamed fleet gets `sites: 1`, and 503 for `min_sites` over 1, until it
 plant for another site, since waiting for every unnamed plant would let one dead plant fill all disks.
 
 Tests: `only_sites_with_names_are_promised` and `a_second_copy_in_a_new_fleet_waits_for_each_plant_that_may_be_elsewhere` in the
-simulator, and `cases/known/slow_building_passes_for_two_sites.py`.
+simulator, and `cases/sites/slow_building_passes_for_two_sites.py`.
 
 Changed tests: the marked case of the second bug demanded `sites: 2` of the very two plants for which the first forbids it, so
 the simulator's test replaces it. The simulator makes its old demands of `likely_sites`, which is the old count. Its tests of

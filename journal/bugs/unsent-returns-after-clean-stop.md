@@ -8,7 +8,7 @@
 
 **Fix.** A stop writes it, after the last job has ended.
 
-**Test.** `cases/clients/unsent_returns_after_clean_stop.py`. The simulator has no clean stop.
+**Test.** `cases/tablets/unsent_returns_after_clean_stop.py`. The simulator has no clean stop.
 
 **Cost.** One small write at a stop.
 

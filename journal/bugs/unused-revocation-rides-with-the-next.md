@@ -10,7 +10,7 @@ A later `revoke` of another device shut it out, voided all that it had measured 
 **Fix.** `revoke --output` says that it cannot be withdrawn. `revoke` and `schema` name each other device whose revocation they hand on to a plant that lacks it.
 They refuse a new decree if that plant holds work of the device which the revocation does not trust.
 
-**Test.** `cases/operator/unused_revocation_rides_with_the_next.py` and `spare_folder_hides_an_unused_revocation.py`, which failed before.
+**Test.** `cases/revoking/unused_revocation_rides_with_the_next.py` and `spare_folder_hides_an_unused_revocation.py`, which failed before.
 
 **Cost.** One more command, for an operator who left a file unused.
 

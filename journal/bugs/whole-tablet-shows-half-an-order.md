@@ -13,7 +13,7 @@ Going back to a list does not lift it.
 
 **Not chosen.** The tablet could go on fetching its old list until a peer has those packs. That needs a second mode in the exchange, and another rule for files.
 
-**Test.** `cases/starts/whole_tablet_shows_half_an_order.py`, and the three tests that use `with_half_an_order` in the simulator's `delivery/between_tablets.rs`. `tablets_that_change_to_following_everything_never_show_half_of_anything` there tries it at random.
+**Test.** `cases/tablets/whole_tablet_shows_half_an_order.py`, and the three tests that use `with_half_an_order` in the simulator's `delivery/between_tablets.rs`. `tablets_that_change_to_following_everything_never_show_half_of_anything` there tries it at random.
 The seeded runs check each read at such a tablet too, but none of 500 seeds read a withheld part.
 A reviewer found that check, the random test and one scripted test too lenient, and they were tightened. A trial build that changed lists often and read every part in a wait met 7,606 refusals in 400 seeds, and broke no check.
 

@@ -10,7 +10,7 @@
 
 The tester `tcore`, a model, then found that it still let a new plant join the minority. A joining plant no longer counts it.
 
-**Test.** `cases/starts/wiped_plant_forgets_who_joined.py`, and `in_touch::counting::a_wiped_plant_that_let_others_join_makes_no_majority_of_those_that_missed_it`.
+**Test.** `cases/members/wiped_plant_forgets_who_joined.py`, and `in_touch::counting::a_wiped_plant_that_let_others_join_makes_no_majority_of_those_that_missed_it`.
 
 **Cost.** With one plant of three dead and another wiped, releases wait until the dead one is back or retired. A snapshot still leaves no trace.
 

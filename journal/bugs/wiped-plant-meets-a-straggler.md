@@ -6,7 +6,7 @@ The tester `known`, a model, showed this listed limit on real processes. A wiped
 
 **Fix.** A lost store with no list waits until it has heard of every plant that `--keeper` names. And a plant now joins only through over half of the others, so a straggler that kept its disk knows of enough of them. The original script can no longer be set up for that reason: its keepers do not become ready.
 
-**Test.** `founding::a_wiped_plant_waits_for_the_keepers_that_it_is_given_though_a_straggler_knows_of_none`, and `cases/known/wiped_plant_meets_a_straggler.py`.
+**Test.** `founding::a_wiped_plant_waits_for_the_keepers_that_it_is_given_though_a_straggler_knows_of_none`, and `cases/members/wiped_plant_meets_a_straggler.py`.
 
 **Cost.** A wiped plant with no orders waits if `--keeper` names a plant that does not exist, and says so.
 

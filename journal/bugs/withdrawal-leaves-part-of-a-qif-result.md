@@ -15,4 +15,4 @@ Under laws 3 the extremes of `C1 deviation` are also tied to a value of `C1`. Th
 **Cost.** A part whose plan requires `C1 deviation` needs that again after such a withdrawal.
 
 **What that left.** What an earlier release wrote keeps its order, so its extremes after a flag or a 0 went on counting. [Laws 4](../schema-4.md#a-tie-is-a-distance) tie those by their `source`:
-`cases/clients/withdrawal_leaves_an_earlier_releases_overall.py`, and `an_earlier_releases_extreme_goes_by_its_source_across_flags`.
+`cases/files/withdrawal_leaves_an_earlier_releases_overall.py`, and `an_earlier_releases_extreme_goes_by_its_source_across_flags`.

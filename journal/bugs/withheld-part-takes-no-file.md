@@ -12,6 +12,6 @@
 
 **Not chosen.** Taking the part for one with no history would record a grown file's old rows twice.
 
-**Test.** `cases/starts/withheld_part_takes_no_file.py`, and `withheld_part_takes_no_short_id.py` beside it.
+**Test.** `cases/tablets/withheld_part_takes_no_file.py`, and `withheld_part_takes_no_short_id.py` beside it.
 
 **Cost.** The API has one more field.
