@@ -327,9 +327,9 @@ fn the_feed_gives_the_parts_of_rival_eras_after_a_leap() {
         let mut subscriber = Subscriber::default();
         while subscriber.turn_page(&east, &archive) && !is_within_a_pass {}
 
-        let disk = east.disk.snapshot();
-        Store::open(Arc::new(disk.clone()), east.options.store.clone()).unwrap().leap(&archive, &rival).unwrap();
-        let east = site.open(disk, east.identity().clone(), east.options.clone());
+        east.store().request_leap(&rival).unwrap();
+        let east = site.restart(east);
+        assert_eq!(east.store().snapshot().floor().map(|(_, era)| era.id()), Some(rival.id()));
         while subscriber.turn_page(&east, &archive) {}
         assert_eq!(Vec::from_iter(subscriber.bases.keys()), ["A", "B", "C", "D", "E"]);
     }
@@ -589,11 +589,11 @@ fn a_cursor_below_the_floor_outlasts_power_cuts_drops_and_a_leap() {
         let (mut plant, mut subscriber) = followed(&site, &archive, |_| {});
         for part in ["C", "D"] {
             if leaps {
-                site.accept(&plant, &[hold(part, "H")]);
+                decide(&plant, &archive, part, &[hold(part, "H")]);
                 plant.store().request_leap(&next_era(&plant, &archive)).unwrap();
             } else {
                 plant = site.restart(plant);
-                site.accept(&plant, &[hold(part, "H")]);
+                decide(&plant, &archive, part, &[hold(part, "H")]);
                 archive_and_drop(&plant, &archive);
             }
             plant = site.restart(plant);
