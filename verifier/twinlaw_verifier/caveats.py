@@ -1,11 +1,11 @@
 """What an auditor must know beside the reading: docs/auditing.md, "Replay the export"."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from enum import IntEnum
 
 from .format.exports import Export
-from .format.fields import Id
+from .format.fields import Basis, Id
 from .format.items import ForeignRun, Revocation
 from .format.patches import Flag, Note
 from .laws import deep
@@ -16,14 +16,16 @@ from .laws.states import WORST_FIRST, State, state_at
 LAWS_OF_STATUSES = 5
 
 
-def caveats(export: Export, state: State) -> Iterator[str]:
-    """`state` is the export's part at its basis."""
-    states = deep.states_within(export, state)
+def caveats(
+    export: Export, state: State, bases: Mapping[str, Basis] | None = None
+) -> Iterator[str]:
+    """`state` is the export's part at some basis. Components are read at `bases`, if given."""
+    states = deep.states_within(export, state, bases)
     components = deep.component_statuses(state, states)
     yield from _old_basis(export, state)
     yield from _bad_components(export, components, states)
     if state.laws < LAWS_OF_STATUSES:
-        yield from _worse_by_the_newest(export, state, components)
+        yield from _worse_by_the_newest(export, state, components, bases)
     if runs := state.effects.pieces():
         where = _count(len(runs), "run", "runs")
         yield f"it holds a piece of a lost shift or order, in {where}; the rest of that is gone"
@@ -59,24 +61,27 @@ def _bad_components(
         return (
             WORST_FIRST.index(components[part]),
             part not in faulty,
-            part not in export.lanes,
+            not states[part].entries,
             part,
         )
 
     if components:
         worst = min(components, key=rank)
-        how = f"reads {components[worst]}" if worst in export.lanes else "is not in the file"
+        lacking = "was not known yet" if worst in export.lanes else "is not in the file"
+        how = f"reads {components[worst]}" if states[worst].entries else lacking
         yield f"its worst component, {worst!r}, {how}"
     if faulty:
         yield f"its component {min(faulty, key=rank)!r} has an open finding"
 
 
-def _worse_by_the_newest(export: Export, state: State, components: dict[str, str]) -> Iterator[str]:
+def _worse_by_the_newest(
+    export: Export, state: State, components: dict[str, str], bases: Mapping[str, Basis] | None
+) -> Iterator[str]:
     newer = State(state.cursor, LAWS_OF_STATUSES)
     by = f"by laws {newer.laws}"
     if _is_worse(newer.status, state.status):
         yield f"this reading is by laws {state.laws}; {by}, the part reads worse: {newer.status}"
-    statuses = deep.component_statuses(newer, deep.states_within(export, newer)).items()
+    statuses = deep.component_statuses(newer, deep.states_within(export, newer, bases)).items()
     if worse := {part: status for part, status in statuses if _is_worse(status, components[part])}:
         worst = _worst(worse)
         yield f"{by}, its component {worst!r} reads worse: {worse[worst]}"
@@ -107,8 +112,12 @@ def _doubt(item: ForeignRun, revocation: Revocation) -> _Doubt:
         return _Doubt.NONE
     if (seal := item.seal) is None:
         return _Doubt.UNPROVEN if revocation.seals else _Doubt.LATER
-    is_named = (seal.number, seal.id) in revocation.seals
-    return _Doubt.NONE if is_named or seal.number < revocation.last_number else _Doubt.LATER
+    return _Doubt.NONE if revocation.trusts(seal) else _Doubt.LATER
+
+
+def is_trusted(export: Export, item: ForeignRun) -> bool:
+    decrees = (it for it in export.revocations if it.writer == item.run.writer)
+    return all(_doubt(item, decree) is _Doubt.NONE for decree in decrees)
 
 
 def _revocations(export: Export) -> Iterator[str]:

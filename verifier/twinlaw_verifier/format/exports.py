@@ -28,6 +28,16 @@ ITEMS_MAX = 2**22
 
 
 @dataclass(frozen=True)
+class Sighting:
+    """`seal` is the one over the witness, and `tip` the id of the seal that the witness names."""
+
+    seal: Seal
+    at_ms: int
+    tip: Id
+    links: tuple[Seal, ...]
+
+
+@dataclass(frozen=True)
 class Export:
     """`version` is also the number of the laws that its reading goes by."""
 
@@ -39,6 +49,7 @@ class Export:
     runs: list[ForeignRun]
     revocations: list[Revocation]
     photos: set[Id]
+    sightings: list[Sighting]
 
     def lane(self, part: str) -> Lane:
         """An empty one if the file does not carry it."""
@@ -79,6 +90,7 @@ def parse(data: bytes) -> Export:
         runs=[run for _, run in _each(suffix, ForeignRun)],
         revocations=[revocation for _, revocation in _each(suffix, Revocation)],
         photos={photo.id for _, photo in _each(suffix, Photo)},
+        sightings=[],
     )
     _check_root_chains(export, suffix)
     for place, item in _each(suffix, ForeignRun):
@@ -88,7 +100,7 @@ def parse(data: bytes) -> Export:
     _check_heads(export)
     for number, sighting in enumerate(sightings):
         with within(f"sighting {number}"):
-            _check_sighting(export, sighting)
+            export.sightings.append(_sighting(export, sighting))
     return export
 
 
@@ -170,16 +182,18 @@ def _check_heads(export: Export) -> None:
     require(held, "statement: its basis is not in the lane")
 
 
-def _check_sighting(export: Export, sighting: Value) -> None:
+def _sighting(export: Export, sighting: Value) -> Sighting:
     witness, proof, links = fields.array(sighting, 3)
     require(fields.tagged(witness)[0] == 0, "its witness is not of a chain")
     _, writer, tip, at = fields.array(witness, 4)
     fields.b32(writer)
-    fields.integer(at)
-    witnesser = export.sealer(seals.proven(proof, (5, witness)))
-    require(witnesser.role is not Role.ROOT, "a root may not witness")
-    expected: Id | None = items.tip(tip)[1]
-    for link in fields.each(seals.parse, links):
+    seal = seals.proven(proof, (5, witness))
+    require(export.sealer(seal).role is not Role.ROOT, "a root may not witness")
+    chain = tuple(fields.each(seals.parse, links))
+    found = Sighting(seal, fields.integer(at), items.tip(tip)[1], chain)
+    expected: Id | None = found.tip
+    for link in chain:
         require(export.sealer(link).id == writer, "a link is by another writer")
         require(link.id == expected, "a link is off the chain")
         expected = link.previous
+    return found

@@ -43,6 +43,9 @@ class Revocation:
     def last_number(self) -> int:
         return max((number for number, _ in self.seals), default=0)
 
+    def trusts(self, seal: Seal) -> bool:
+        return (seal.number, seal.id) in self.seals or seal.number < self.last_number
+
 
 @dataclass(frozen=True)
 class SchemaDecree:

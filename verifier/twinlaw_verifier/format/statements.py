@@ -12,6 +12,7 @@ from .fields import Basis, Id
 @dataclass(frozen=True)
 class Statement:
     exporter: Writer
+    at: int
     part: str
     basis: Basis
     heads: dict[str, Basis]
@@ -34,11 +35,12 @@ def parse(value: Value, version: int, rest: bytes) -> Statement:
     require(exporter.role is not Role.ROOT, "a root may not export")
     exporter.require_signed(id_of(body, version), fields.blob(signature, 64))
     require(hashes.sha256(rest) == rest_hash, "the rest of the file is not what was signed")
-    fields.integer(at)
 
     lanes = fields.each(_lane, lanes_value)
     fields.require_ascending([name for name, _ in lanes], "the lanes")
-    statement = Statement(exporter, fields.text(part), fields.basis(basis), dict(lanes))
+    statement = Statement(
+        exporter, fields.integer(at), fields.text(part), fields.basis(basis), dict(lanes)
+    )
     require(statement.part in statement.heads, "its part is not among its lanes")
     require(bool(statement.basis) and all(statement.heads.values()), "a basis is empty")
     return statement

@@ -5,17 +5,20 @@ from contextlib import suppress
 from graphlib import CycleError, TopologicalSorter
 
 from ..format.exports import Export
+from ..format.fields import Basis
 from .registers import reached
 from .states import WORST_FIRST, State, state_at
 
 
-def states_within(export: Export, top: State) -> dict[str, State]:
-    """The assembly, and each component as read at all that the exporter held of it."""
-    states = {top.part: top}
+def states_within(
+    export: Export, top: State, bases: Mapping[str, Basis] | None = None
+) -> dict[str, State]:
+    """The assembly, and each component as read at `bases`, or at all that the exporter held."""
+    states, at = {top.part: top}, export.statement.heads if bases is None else bases
 
     def components(part: str) -> set[str]:
         if part not in states:
-            states[part] = state_at(export, part, export.statement.heads.get(part, ()), top.laws)
+            states[part] = state_at(export, part, at.get(part, ()), top.laws)
         return states[part].effects.components
 
     reached(top.part, components)
