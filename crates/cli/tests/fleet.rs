@@ -217,7 +217,7 @@ fn plants_with_archives_start_from_a_prepared_folder() {
         let (passed, output) = Running::start(folder.path(), &words).finish();
         let has = |text: &str| output.contains(text);
         assert!(
-            passed && has("lag of eras") && has("a photo is at two sites") && has("bytes of the photos"),
+            passed && has("lag of eras") && has("a photo is at two sites, or archived") && has("bytes of the photos"),
             "{output}"
         );
     }

@@ -20,6 +20,10 @@ pub struct Archives {
     /// An empty bucket or shared folder, as `serve --archive` takes it, once for each archive [default: folders in --data]
     #[arg(long = "archive", value_name = "PLACE")]
     pub places: Vec<String>,
+    /// The site at which each --archive stands, in their order. Without it, an archived photo counts at no site
+    #[arg(id = "archive_sites", long = "archive-site", value_name = "SITE", requires = "places")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<String>,
 }
 
 impl Archives {
@@ -28,10 +32,13 @@ impl Archives {
         ensure!(is_unused || self.disk_budget.is_some(), "--archive and --one-archive need --disk-budget");
         let has_places = self.places.len() == self.count() || (self.places.is_empty() && is_one_host);
         ensure!(is_unused || has_places, "give --archive once for each of the {} archives", self.count());
+        let has_sites = self.sites.is_empty() || self.sites.len() == self.places.len();
+        ensure!(has_sites, "give --archive-site once for each --archive");
         Ok(())
     }
 
-    /// A copy of a prepared folder needs a copy of its archives, and only those inside that folder get one.
+    /// A copy of a prepared folder needs a copy of its archives, and only those inside that folder get one. Whoever
+    /// gives `prepare` and `run` as separate commands can put other archives back between them.
     pub fn check_copyable(&self, prepared: Option<&Path>) -> Result<()> {
         ensure!(prepared.is_none() || self.places.is_empty(), "--prepared does not go with --archive");
         Ok(())

@@ -166,8 +166,14 @@ fn tablets(figures: &mut Figures, shape: &Shape, service: &Service, timings: &Ti
     figures.time("saved_p99", "reconnect until a plant has saved, p99", saved.percentile_s(99), service.saved);
     let trickles = timings.trickles.percentile_s(99);
     figures.time("trickle_p99", "connected tablet's patch at every plant, p99", trickles, NONE);
-    let photos = timings.photos.at_two_sites.percentile_s(99);
-    figures.time("photos_p99", "reconnect until a photo is at two sites, p99", photos, service.photos);
+    let photos = &timings.photos;
+    let label = "reconnect until a photo is at two sites, p99";
+    figures.time("photos_p99", label, photos.at_two_sites_p99_s(), service.photos);
+    if photos.only_archived > 0 {
+        let label = "photos that were seen archived, but never at two sites";
+        figures.share("photos_only_archived", label, photos.only_archived, photos.safe.count(), NONE);
+        figures.time("photos_safe_p99", "  reconnect until either, p99", photos.safe.percentile_s(99), NONE);
+    }
 }
 
 fn orders(figures: &mut Figures, plan: &Plan, service: &Service, timings: &Timings, unanswered: u64) {

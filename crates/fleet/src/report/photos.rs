@@ -8,18 +8,38 @@ use crate::plan::Plan;
 use crate::records::{Histogram, Record};
 use crate::workload::{Node, Workload};
 
-/// It is empty if the plants' program cannot say which photos it holds.
+/// Times from a tablet's reconnect. They are empty if the plants' program cannot say which photos it holds.
+///
+/// A site has a photo once one of its plants holds it, or once the photo is archived and the plan names that site as an
+/// archive's. In a fleet with one site, each plant counts as a site. A photo that never got as far as a time asks counts
+/// as lasting until the first plant's host stopped.
 #[derive(Default)]
 pub struct PhotoTimes {
-    /// From a tablet's reconnect until its photo was at two sites. In a fleet with one site, two plants count as two.
-    /// So do two archives, since a plant lets go of a photo once they have it, which may be before anybody asks.
-    pub at_two_sites: Histogram,
-    /// The photos that never were. Each counts as lasting until the first plant's host stopped.
+    at_two_sites: Histogram,
+    /// Until the photo was at two sites or in two archives, whichever came first.
+    pub safe: Histogram,
+    /// The photos that two archives had, and that two sites never showed. A plant lets go of an archived photo, which
+    /// may be before anybody asks.
+    pub only_archived: u64,
+    /// The photos that were neither at two sites nor in two archives.
     pub never: u64,
 }
 
 pub fn are_untimed(records: &[Record]) -> bool {
     records.iter().any(|record| matches!(record, Record::PhotosUntimed { .. }))
+}
+
+/// When one photo was first seen at each site, and in the archives.
+#[derive(Clone, Default)]
+struct Sightings<'a> {
+    at_sites_us: BTreeMap<&'a str, i64>,
+    archived_us: Option<i64>,
+}
+
+impl<'a> Sightings<'a> {
+    fn see(&mut self, site: &'a str, at_us: i64) {
+        self.at_sites_us.entry(site).and_modify(|us| *us = at_us.min(*us)).or_insert(at_us);
+    }
 }
 
 impl PhotoTimes {
@@ -28,43 +48,53 @@ impl PhotoTimes {
         if are_untimed(records) {
             return times;
         }
-        let place = |plant: u32| if plan.has_several_sites() { plan.site(plant) } else { plant.to_string() };
-        let places = Vec::from_iter((0..plan.shape.plants).map(place));
-        let mut first_us = vec![BTreeMap::<&str, i64>::new(); workload.photo_count() as usize];
+        let site = |plant: u32| if plan.has_several_sites() { plan.site(plant) } else { plant.to_string() };
+        let sites = Vec::from_iter((0..plan.shape.plants).map(site));
+        let archive_sites = if plan.has_several_sites() { &plan.archives.sites[..] } else { &[] };
+        let mut all = vec![Sightings::default(); workload.photo_count() as usize];
         for record in records {
-            let Record::PhotosHeld { plant, at_us, photos } = record else { continue };
+            let (plant, at_us, photos) = match record {
+                Record::PhotosHeld { plant, at_us, photos } => (Some(*plant as usize), *at_us, photos),
+                Record::PhotosArchived { at_us, photos } => (None, *at_us, photos),
+                _ => continue,
+            };
             for photo in photos {
-                let Some((firsts, place)) = first_us.get_mut(*photo as usize).zip(places.get(*plant as usize)) else {
-                    continue;
-                };
-                firsts.entry(place).and_modify(|us| *us = *at_us.min(us)).or_insert(*at_us);
-            }
-        }
-        let mut archived_us = vec![None::<i64>; first_us.len()];
-        for record in records.iter().filter(|_| plan.archives.count() >= 2) {
-            let Record::PhotosArchived { at_us, photos } = record else { continue };
-            for photo in photos {
-                let Some(first_us) = archived_us.get_mut(*photo as usize) else { continue };
-                *first_us = Some(first_us.map_or(*at_us, |us| us.min(*at_us)));
+                let Some(seen) = all.get_mut(*photo as usize) else { continue };
+                if let Some(plant) = plant {
+                    sites.get(plant).into_iter().for_each(|site| seen.see(site, at_us));
+                } else {
+                    archive_sites.iter().for_each(|site| seen.see(site, at_us));
+                    seen.archived_us = Some(seen.archived_us.map_or(at_us, |us| us.min(at_us)));
+                }
             }
         }
         let stops_us = stops_us(plan, records).into_iter().filter(|(node, _)| matches!(node, Node::Plant(_)));
-        let (needed, stop_us) = (places.len().min(2), stops_us.map(|(_, stop_us)| stop_us).min());
-        for (photo, (firsts, archived_us)) in (0..).zip(first_us.into_iter().zip(archived_us)) {
-            let mut firsts = Vec::from_iter(firsts.into_values());
-            firsts.sort_unstable();
-            let reached_us = firsts.get(needed - 1).copied().into_iter().chain(archived_us).min();
+        let (needed, stop_us) = (sites.len().min(2), stops_us.map(|(_, stop_us)| stop_us).min());
+        for (photo, seen) in (0..).zip(all) {
+            let mut firsts_us = Vec::from_iter(seen.at_sites_us.into_values());
+            firsts_us.sort_unstable();
+            let at_two_sites_us = firsts_us.get(needed - 1).copied();
+            let archived_us = seen.archived_us.filter(|_| plan.archives.count() >= 2);
+            let safe_us = at_two_sites_us.into_iter().chain(archived_us).min();
+            times.never += u64::from(safe_us.is_none());
+            times.only_archived += u64::from(safe_us.is_some() && at_two_sites_us.is_none());
             let due_us = workload.photo_due_us(photo);
-            times.never += u64::from(reached_us.is_none());
-            if let Some(at_us) = reached_us.or(stop_us.filter(|stop_us| *stop_us > due_us)) {
-                times.at_two_sites.add(at_us - due_us);
+            for (histogram, at_us) in [(&mut times.at_two_sites, at_two_sites_us), (&mut times.safe, safe_us)] {
+                if let Some(at_us) = at_us.or(stop_us.filter(|stop_us| *stop_us > due_us)) {
+                    histogram.add(at_us - due_us);
+                }
             }
         }
         times
     }
+
+    /// `None` if over 1% of the photos were only seen archived, since nothing then shows the 99th percentile.
+    pub fn at_two_sites_p99_s(&self) -> Option<f64> {
+        self.at_two_sites.percentile_s(99).filter(|_| self.only_archived * 100 <= self.safe.count())
+    }
 }
 
-/// Each photo reached two sites, and each plant read back the photos of its slices.
+/// Each photo reached two sites or two archives, and each plant read back the photos of its slices.
 pub fn check(plan: &Plan, workload: &Workload, records: &[Record]) -> Vec<String> {
     let never = PhotoTimes::new(plan, workload, records).never;
     let mut wrong = Vec::from_iter((never > 0).then(|| format!("{never} photos were never found at two sites")));

@@ -62,7 +62,7 @@ impl Tails {
             ("it shows at the last", of(|it| it.spread.last_us)),
             ("the work list is readable", of(|it| it.sync.readable_us)),
             ("the tablet has caught up", of(CatchUp::delay_us)),
-            ("a photo is at two sites", timings.photos.at_two_sites.clone()),
+            ("a photo is at two sites, or archived", timings.photos.safe.clone()),
             ("an order has its receipt", timings.answers.prompt.clone()),
             ("a release has its receipt", timings.answers.releases.clone()),
             ("a hold shows at half of the plants", timings.hold_spreads.iter().map(|(_, it)| it.half_us).collect()),

@@ -297,3 +297,25 @@ fn a_photo_counts_once_a_second_site_holds_it_and_must_be_read_back() {
     assert!(photos::check(&plan, &workload, &records).is_empty());
     assert!((4.0..4.13).contains(&value(&Report::new(&plan, &records, &Faults::default()), "photos_p99")));
 }
+
+#[test]
+fn an_archived_photo_counts_only_at_the_sites_that_the_plan_names() {
+    let shape = Shape::from_flags("--plants 2 --tablets 1 --notes 1 --photos 1").unwrap();
+    let mut plan = Plan::new(shape, Checking::default(), "a x both\nb y plants", Some(7_400)).unwrap();
+    let due_us = Workload::new(plan.shape.clone()).photo_due_us(0);
+    let held = |plant, delay_us| Record::PhotosHeld { plant, at_us: due_us + delay_us, photos: vec![0] };
+    let archived = Record::PhotosArchived { at_us: due_us + (1 << 20), photos: vec![0] };
+    let (by_one, by_both) = ([held(0, 1), archived.clone()], [held(0, 1), archived, held(1, 1 << 22)]);
+    for (sites, records, expected_us, only_archived) in [
+        (&[][..], &by_one[..], None, Some(1.0)),
+        (&["x", "x"], &by_one, None, Some(1.0)),
+        (&["x", "y"], &by_one, Some(1 << 20), None),
+        (&[], &by_both, Some(1 << 22), None),
+    ] {
+        plan.archives.sites = Vec::from_iter(sites.iter().map(ToString::to_string));
+        let report = Report::new(&plan, records, &Faults::default());
+        let figure = |key| report.figures.iter().find(|figure| figure.key == key).map(|figure| figure.value);
+        assert_eq!(figure("photos_p99"), expected_us.map(|us| f64::from(us) / 1e6), "{sites:?}");
+        assert_eq!(figure("photos_only_archived"), only_archived, "{sites:?}");
+    }
+}
