@@ -31,7 +31,7 @@ impl PlainField {
 
 /// A gauge's name, less all that its spellings can differ in.
 pub fn plain_gauge(gauge: &str) -> String {
-    plain_text(gauge).collect()
+    if gauge.is_ascii() { firm_gauge(gauge) } else { plain_text(gauge).collect() }
 }
 
 pub fn is_same_gauge(one: &str, other: &str) -> bool {
@@ -43,7 +43,10 @@ pub fn is_same_gauge(one: &str, other: &str) -> bool {
 pub fn firm_gauge(gauge: &str) -> String {
     let mut firm = String::with_capacity(gauge.len());
     for c in gauge.chars() {
-        if SETTLED.iter().any(|block| block.contains(&u32::from(c))) {
+        if c.is_ascii() {
+            // The laws ask this for each measurement of a part that has a voided gauge.
+            firm.extend(c.is_ascii_graphic().then(|| c.to_ascii_lowercase()));
+        } else if SETTLED.iter().any(|block| block.contains(&u32::from(c))) {
             firm.extend(plain_text(c.encode_utf8(&mut [0; 4])));
         } else {
             firm.push(c);
@@ -79,6 +82,13 @@ fn plain_name(name: &str) -> impl Iterator<Item = char> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_ascii_gauge_is_made_plain_as_any_text_is() {
+        let all = String::from_iter((0..0x80).map(char::from));
+        let plain = String::from_iter(plain_text(&all));
+        assert_eq!([firm_gauge(&all), plain_gauge(&all)], [plain.clone(), plain]);
+    }
 
     #[test]
     fn spellings_are_one_field_and_other_lots_are_not() {
