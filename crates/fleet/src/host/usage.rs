@@ -1,8 +1,8 @@
 //! What processes and cores do, from Linux's `/proc`. Elsewhere the counts are zero.
 
 use std::collections::HashMap;
-use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
@@ -22,6 +22,7 @@ const SAMPLE_PERIOD_US: i64 = 1_000_000;
 pub struct Meter {
     /// The cores whose times are counted.
     cores: Vec<usize>,
+    tasks: Tasks,
     last: Counters,
     usage: Usage,
 }
@@ -36,6 +37,56 @@ struct Counters {
     threads: HashMap<u32, Thread>,
 }
 
+/// The open files of a process's threads. The meter shares the plant's cores, and most threads sleep through most looks.
+#[derive(Default)]
+struct Tasks(HashMap<u32, Task>);
+
+struct Task {
+    stat: File,
+    schedstat: File,
+    /// What those said at the last look.
+    stat_text: String,
+    schedstat_text: String,
+}
+
+impl Tasks {
+    fn read(&mut self, pid: Option<u32>) -> HashMap<u32, Thread> {
+        let mut before = std::mem::take(&mut self.0);
+        let folders = pid.and_then(|pid| fs::read_dir(format!("/proc/{pid}/task")).ok());
+        let thread = |folder: fs::DirEntry| {
+            let id = folder.file_name().to_str()?.parse().ok()?;
+            let mut task = before.remove(&id).or_else(|| Task::open(&folder.path()))?;
+            let thread = task.read()?;
+            self.0.insert(id, task);
+            Some((id, thread))
+        };
+        folders.into_iter().flatten().flatten().filter_map(thread).collect()
+    }
+}
+
+impl Task {
+    fn open(folder: &Path) -> Option<Task> {
+        let [stat, schedstat] = ["stat", "schedstat"].map(|file| File::open(folder.join(file)).ok());
+        Some(Task { stat: stat?, schedstat: schedstat?, stat_text: String::new(), schedstat_text: String::new() })
+    }
+
+    /// `None` once the thread has ended.
+    fn read(&mut self) -> Option<Thread> {
+        let text = |file: &File| {
+            let mut bytes = [0; 1_024];
+            let length = file.read_at(&mut bytes, 0).ok()?;
+            Some(String::from_utf8_lossy(&bytes[..length]).into_owned())
+        };
+        let schedstat_text = text(&self.schedstat)?;
+        // A thread takes a name, or begins to wait for the disk, only by running.
+        let was_on_disk = parse_thread(&self.stat_text, &self.schedstat_text).is_some_and(|it| it.is_on_disk);
+        if was_on_disk || schedstat_text != self.schedstat_text {
+            (self.stat_text, self.schedstat_text) = (text(&self.stat)?, schedstat_text);
+        }
+        parse_thread(&self.stat_text, &self.schedstat_text)
+    }
+}
+
 #[derive(Debug, Default, PartialEq)]
 struct Thread {
     name: String,
@@ -48,11 +99,13 @@ struct Thread {
 impl Meter {
     /// `pid` is `None` while the process is down.
     pub fn new(pid: Option<u32>, cores: Vec<usize>) -> Meter {
-        Meter { last: Counters::read(pid, &cores), cores, usage: Usage::default() }
+        let mut tasks = Tasks::default();
+        Meter { last: Counters::read(pid, &cores, &mut tasks), cores, tasks, usage: Usage::default() }
     }
 
     pub fn look(&mut self, pid: Option<u32>) {
-        self.count_until(Counters::read(pid, &self.cores));
+        let now = Counters::read(pid, &self.cores, &mut self.tasks);
+        self.count_until(now);
     }
 
     /// What was counted since the last call.
@@ -90,21 +143,16 @@ impl Meter {
 }
 
 impl Counters {
-    fn read(pid: Option<u32>, cores: &[usize]) -> Counters {
+    fn read(pid: Option<u32>, cores: &[usize], tasks: &mut Tasks) -> Counters {
         let of_process = |file: &str| fs::read_to_string(format!("/proc/{}/{file}", pid?)).ok();
         let written = |io: String| io.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
-        let tasks = pid.and_then(|pid| fs::read_dir(format!("/proc/{pid}/task")).ok()).into_iter().flatten().flatten();
-        let thread = |task: fs::DirEntry| {
-            let [stat, schedstat] = ["stat", "schedstat"].map(|file| fs::read_to_string(task.path().join(file)).ok());
-            Some((task.file_name().to_str()?.parse().ok()?, parse_thread(&stat?, &schedstat?)?))
-        };
         Counters {
             at: Instant::now(),
             pid,
             cpu_us: pid.and_then(cpu_us).unwrap_or(0),
             written_bytes: of_process("io").and_then(written).unwrap_or(0),
             cores: parse_cores(&fs::read_to_string("/proc/stat").unwrap_or_default(), cores),
-            threads: tasks.filter_map(thread).collect(),
+            threads: tasks.read(pid),
         }
     }
 }
@@ -208,6 +256,33 @@ mod tests {
     }
 
     #[test]
+    #[cfg(target_os = "linux")]
+    fn open_files_give_a_threads_present_times() {
+        let (mut tasks, pid) = (Tasks::default(), Some(std::process::id()));
+        let mut spin = || {
+            let own: u32 = fs::read_link("/proc/thread-self")
+                .unwrap()
+                .iter()
+                .next_back()
+                .unwrap()
+                .to_str()
+                .unwrap()
+                .parse()
+                .unwrap();
+            let first_us = tasks.read(pid)[&own].cpu_us;
+            let began = Instant::now();
+            while tasks.read(pid)[&own].cpu_us == first_us {
+                assert!(began.elapsed() < Duration::from_secs(600), "the thread's time stands still");
+            }
+            tasks.read(pid).remove(&own).unwrap().name
+        };
+        let name = std::thread::scope(|scope| {
+            std::thread::Builder::new().name("spinner".into()).spawn_scoped(scope, &mut spin).unwrap().join().unwrap()
+        });
+        assert_eq!(name, "spinner");
+    }
+
+    #[test]
     fn a_meter_counts_on_through_a_restart() {
         let began = Instant::now();
         let counters = |second, pid: Option<u32>, state: &str, cpu_us: u64| {
@@ -215,7 +290,7 @@ mod tests {
             let (at, threads) = (began + Duration::from_secs(second), pid.zip(thread).into_iter().collect());
             Counters { at, pid, cpu_us, written_bytes: 0, cores: CoreTimes::default(), threads }
         };
-        let mut meter = Meter { cores: Vec::new(), last: counters(0, Some(7), "S", 100), usage: Usage::default() };
+        let mut meter = Meter { last: counters(0, Some(7), "S", 100), ..Meter::new(None, Vec::new()) };
         for (second, pid, state, cpu_us) in [(1, Some(7), "D", 130), (2, None, "", 0), (3, Some(8), "R", 4)] {
             meter.count_until(counters(second, pid, state, cpu_us));
         }
