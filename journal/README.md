@@ -29,6 +29,7 @@ For a first look, read these in order:
 - [Carrying a recall into every lane](gauge-recalls.md)
 - [What an export carries](exports.md)
 - [Stamps: proving who accepted a part](stamps.md)
+- [Original files](original-files.md)
 - [A second verifier, from the documents alone](second-verifier.md)
 - [Encoding 2: stencils](stencils.md)
 - [Rounds and births](rounds-and-births.md)

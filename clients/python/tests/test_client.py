@@ -129,6 +129,20 @@ def test_a_file_is_loaded_once_and_its_correction_needs_a_mode(site: Path) -> No
         assert (bore["count"], bore["min"]) == (2, "10.03")
 
 
+def test_a_kept_file_comes_back_whole(site: Path) -> None:
+    sheet = site / "kept.csv"
+    sheet.write_bytes(b"Serial,Char,Value\r\nK,bore,10.01\r\n")
+    with node(site, "tablet") as tablet:
+        ids = tablet.load(sheet, decimal="point")["ids"]
+        [load] = tablet.originals("K")
+        assert types.Original.__required_keys__ == set(load)
+        assert (load["name"], load["options"], load["ids"]) == ("kept.csv", "--decimal point", ids)
+        with pytest.raises(LookupError, match="keep"):
+            tablet.original(load)
+        assert tablet.load(sheet, decimal="point", keep=True)["kept"]
+        assert tablet.original(tablet.originals("K")[0]) == sheet.read_bytes()
+
+
 @pytest.mark.parametrize("zone", ["ODD-9:15", "WIN0SUM-0:15,M3.5.0,M10.5.0"])
 def test_local_times_need_their_offset_if_the_tablet_is_in_another_zone(site: Path, zone: str) -> None:
     sheet = site / "timed.csv"

@@ -11,8 +11,8 @@ mod progress;
 
 use clap::Parser;
 use commands::{
-    archiving, auditing, backup, badges, builds, enrolling, exchange, founding, ordering, reading, recalling, recalls,
-    recording, resolving, retiring, root, serve, stamping, status, tables, tokens, work,
+    archiving, auditing, backup, badges, builds, enrolling, exchange, founding, ordering, originals, reading,
+    recalling, recalls, recording, resolving, retiring, root, serve, stamping, status, tables, tokens, work,
 };
 use std::process::ExitCode;
 
@@ -54,6 +54,7 @@ enum Command {
     Resolve(resolving::Resolve),
     Frontier(reading::Frontier),
     Photo(reading::Photo),
+    Original(originals::Original),
     Form3(reading::Form3),
     Why(auditing::Why),
     Diff(auditing::Diff),
@@ -105,6 +106,7 @@ impl Command {
             Command::Resolve(command) => command.run(),
             Command::Frontier(command) => command.run(),
             Command::Photo(command) => command.run(),
+            Command::Original(command) => command.run(),
             Command::Form3(command) => command.run(),
             Command::Why(command) => command.run(),
             Command::Diff(command) => command.run(),

@@ -27,6 +27,7 @@ mod qif;
 mod remarks;
 mod remembered;
 mod report;
+mod saved;
 mod sheet;
 mod skim;
 mod sought;

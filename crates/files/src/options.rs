@@ -1,5 +1,6 @@
 //! What a user can say about a file. Each type parses from its command-line form, which is also its form in JSON.
 
+use std::fmt;
 use std::str::FromStr;
 
 use jiff::fmt::strtime;
@@ -96,36 +97,11 @@ pub enum BlankTolerance {
     Open,
 }
 
-impl FromStr for BlankTolerance {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "zero" => Ok(Self::Zero),
-            "open" => Ok(Self::Open),
-            _ => Err("expected zero or open"),
-        }
-    }
-}
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum DateOrder {
     DayFirst,
     MonthFirst,
     YearFirst,
-}
-
-impl FromStr for DateOrder {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "day-first" => Ok(Self::DayFirst),
-            "month-first" => Ok(Self::MonthFirst),
-            "year-first" => Ok(Self::YearFirst),
-            _ => Err("expected day-first, month-first or year-first"),
-        }
-    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -135,35 +111,11 @@ pub enum GaugeList {
     Several,
 }
 
-impl FromStr for GaugeList {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "one" => Ok(Self::One),
-            "several" => Ok(Self::Several),
-            _ => Err("expected one or several"),
-        }
-    }
-}
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum BlankCell {
     /// It has the last text above it, as in a merged cell.
     Above,
     None,
-}
-
-impl FromStr for BlankCell {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "above" => Ok(Self::Above),
-            "none" => Ok(Self::None),
-            _ => Err("expected above or none"),
-        }
-    }
 }
 
 /// `FIELD=HEADING`: read a field from the column with that heading. `FIELD=` reads it from none.
@@ -173,6 +125,7 @@ pub struct Column {
     pub(crate) heading: String,
     /// The name under which its text is kept, for a `FIELD` such as `lot`.
     pub(crate) kept_as: Option<&'static str>,
+    as_given: String,
 }
 
 impl FromStr for Column {
@@ -187,7 +140,7 @@ impl FromStr for Column {
             Some((name, field)) => (Some(name), field),
             None => (None, field.parse()?),
         };
-        Ok(Self { field, heading: heading.to_owned(), kept_as })
+        Ok(Self { field, heading: heading.to_owned(), kept_as, as_given: text.to_owned() })
     }
 }
 
@@ -195,18 +148,6 @@ impl FromStr for Column {
 pub enum DecimalMark {
     Point,
     Comma,
-}
-
-impl FromStr for DecimalMark {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "point" | "." => Ok(Self::Point),
-            "comma" | "," => Ok(Self::Comma),
-            _ => Err("expected point or comma"),
-        }
-    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -217,26 +158,17 @@ pub enum LowerTolerance {
     Unsigned,
 }
 
-impl FromStr for LowerTolerance {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "signed" => Ok(Self::Signed),
-            "unsigned" => Ok(Self::Unsigned),
-            _ => Err("expected signed or unsigned"),
-        }
-    }
-}
-
 /// `+01:00` for times that name no zone, or `EST=-05:00` for those that name this one. Commas join several.
 #[derive(Debug, Clone)]
-pub struct UtcOffset(Vec<(Option<String>, Offset)>);
+pub struct UtcOffset {
+    by_zone: Vec<(Option<String>, Offset)>,
+    as_given: String,
+}
 
 impl UtcOffset {
     pub(crate) fn of(&self, zone: Option<&str>) -> Option<Offset> {
         let zone = zone.map(str::to_uppercase);
-        self.0.iter().find(|it| it.0 == zone).map(|it| it.1)
+        self.by_zone.iter().find(|it| it.0 == zone).map(|it| it.1)
     }
 }
 
@@ -244,7 +176,7 @@ impl FromStr for UtcOffset {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut all = Self(Vec::new());
+        let mut all = Self { by_zone: Vec::new(), as_given: text.to_owned() };
         for piece in text.split(',') {
             let (zone, offset) = piece.split_once('=').map_or((None, piece), |it| (Some(it.0.trim()), it.1));
             let offset = strtime::parse("%:z", offset.trim()).ok().and_then(|time| time.offset());
@@ -254,9 +186,52 @@ impl FromStr for UtcOffset {
             } else if all.of(zone).is_some() {
                 return Err("a zone has one offset");
             }
-            all.0.push((zone.map(str::to_uppercase), offset));
+            all.by_zone.push((zone.map(str::to_uppercase), offset));
         }
         Ok(all)
+    }
+}
+
+/// Gives each choice its word, and perhaps a second spelling.
+macro_rules! choices {
+    ($($type:ident, $expected:literal: $($choice:ident $word:literal $(or $other:literal)?),+;)*) => {$(
+        impl FromStr for $type {
+            type Err = &'static str;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                match text {
+                    $($word $(| $other)? => Ok(Self::$choice),)+
+                    _ => Err(concat!("expected ", $expected)),
+                }
+            }
+        }
+
+        impl fmt::Display for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(match self { $(Self::$choice => $word,)+ })
+            }
+        }
+    )*};
+}
+
+choices! {
+    BlankCell, "above or none": Above "above", None "none";
+    BlankTolerance, "zero or open": Zero "zero", Open "open";
+    DateOrder, "day-first, month-first or year-first": DayFirst "day-first", MonthFirst "month-first", YearFirst "year-first";
+    DecimalMark, "point or comma": Point "point" or ".", Comma "comma" or ",";
+    GaugeList, "one or several": One "one", Several "several";
+    LowerTolerance, "signed or unsigned": Signed "signed", Unsigned "unsigned";
+}
+
+impl fmt::Display for Column {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.as_given)
+    }
+}
+
+impl fmt::Display for UtcOffset {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.as_given)
     }
 }
 

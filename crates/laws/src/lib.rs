@@ -11,6 +11,7 @@ mod ancestry;
 mod deep;
 mod input;
 mod ordered;
+mod originals;
 mod output;
 mod past;
 pub mod rows;
@@ -29,6 +30,7 @@ pub use input::{
 pub use input::{PEOPLE, SigningRequest, as_text, check_role, check_sound, from_text, stamp_json};
 pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lanes, Rejudge, Sitting, judge, judge_by};
 pub use ordered::{Rehearsal, Turn, explain, rehearse, turn_of};
+pub use originals::{FileToNote, Original, is_an_originals_mark, keeps_original, originals};
 pub use output::{graph, json_value, reading, time_text, trail, trail_after, trail_lines};
 pub use past::{Past, Way};
 pub use state::{

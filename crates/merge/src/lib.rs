@@ -20,6 +20,6 @@ mod tablet;
 pub use core::{BudgetStatus, TabletCore};
 pub use tablet::budget::{TABLET_BUDGET_BYTES, TABLET_BUDGET_BYTES_MIN};
 pub use tablet::{
-    Load, Loaded, Mode, RECORD_BYTES_MAX, RawFile, Recorded, Tablet, WORK_LIST_PARTS_MAX, Work, WorkPage, WorkQuery,
-    bears_on_loads,
+    Load, Loaded, Mode, OriginalFile, RECORD_BYTES_MAX, RawFile, Recorded, Tablet, WORK_LIST_PARTS_MAX, Work, WorkPage,
+    WorkQuery, bears_on_loads,
 };

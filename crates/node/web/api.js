@@ -1,6 +1,6 @@
 // Calls to the node. The token lives in this tab's session storage, and leaves it only in a header.
 
-/** @import { Component, Counts, Deep, Entry, Graph, Need, Parts, Position, Reading, Recall, Search, Status, Writers } from "./shapes.js" */
+/** @import { Component, Counts, Deep, Entry, Graph, Need, Original, Parts, Position, Reading, Recall, Search, Status, Writers } from "./shapes.js" */
 
 const TOKEN = "twinlaw-token";
 const USES_MAX = 100_000;
@@ -141,6 +141,11 @@ async function marked(signal, inside, direct) {
 export async function needs(signal, { part, basis, revisions, stamps }, isPast) {
   if (!stamps && !revisions.some((it) => it.needs)) return [];
   return (await json("needs", signal, { part, basis: isPast ? basis : undefined })).needs;
+}
+
+/** @type {(signal: AbortSignal, of: Reading) => Promise<Original[]>} */
+export async function originals(signal, { part, basis, fields }) {
+  return fields?.file_sha256 ? (await json("originals", signal, { part, basis })).originals : [];
 }
 
 /** @type {(signal: AbortSignal, of: Reading, skip: number, limit: number) => Promise<Graph>} */

@@ -141,8 +141,11 @@ function rows({ revisions, releases, measurements, open_findings, unjudged, void
   return judged.sort((a, b) => WORST_FIRST.indexOf(a.result[0]) - WORST_FIRST.indexOf(b.result[0]));
 }
 
-/** @param {Reading} reading */
-export function measurementsCard(reading) {
+/**
+ * @param {Reading} reading
+ * @param {(id: string) => HTMLElement | undefined} fileOf
+ */
+export function measurementsCard(reading, fileOf) {
   /** @param {ReturnType<typeof rows>[number]} judged */
   const cells = ({ row, result }) => {
     const { name, line, revision, measured } = row;
@@ -153,8 +156,9 @@ export function measurementsCard(reading) {
       stated(line?.demands),
     );
     const own = limits(measured) !== limits(line) && limits(measured);
+    const file = measured && fileOf(measured.id);
     return [
-      el("div", "", el("bdi", "name", name), about && el("small", "clamped", about)),
+      el("div", "", el("bdi", "name", name), about && el("small", "clamped", about), file && el("small", "file", file)),
       el("div", "figure", pill(...result)),
       measured && el("b", "figure", measured.value ? joined(" ", measured.value, measured.unit) : measured.verdict),
       el("div", "figure quiet", limits(line), own && el("small", "", `own: ${own}`)),

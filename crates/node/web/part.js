@@ -17,6 +17,7 @@ import {
 import { groundsCard } from "./grounds.js";
 import { historyCard } from "./history.js";
 import { measurementsCard } from "./measurements.js";
+import { fileOf, originalsCard } from "./originals.js";
 import { partLink, place, position } from "./place.js";
 import { RECALLED, reach, warning } from "./reach.js";
 import { banner, CHECK_EVERY_MS, polling } from "./refresh.js";
@@ -40,8 +41,8 @@ async function entryAt(signal, part, at) {
   return found[0]?.kind === "receipt" ? api.entries(signal, part, at, at.height - 1, 2) : found;
 }
 
-/** @type {(latest: Reading, entries: Entry[], page: AbortSignal) => HTMLElement} */
-function pastCard(latest, entries, page) {
+/** @type {(latest: Reading, entries: Entry[], file: ReturnType<typeof fileOf>, page: AbortSignal) => HTMLElement} */
+function pastCard(latest, entries, file, page) {
   const { part } = latest;
   const entry = /** @type {Entry} */ (Object.assign({}, ...entries));
   const { attachment } = entry;
@@ -65,6 +66,7 @@ function pastCard(latest, entries, page) {
         ([name, text]) => /** @type {[string, string]} */ ([label(name), text]),
       ),
       ["Source", entry.source],
+      ["Original file", file(entry.id)],
       ["Order", entry.key],
       ["Height", number(entry.height)],
       ["Id", el("code", "", entry.id)],
@@ -157,20 +159,23 @@ export function partPage(main, part, page) {
       ? await Promise.all([api.reading(signal, part, api.basisOf(entry)), entryAt(signal, part, entry)])
       : [now, null];
     const reading = { ...then, stale: now.stale };
-    const needs = await api.needs(signal, reading, entry !== null);
+    // A file's note follows its values, so only the latest history has the file of a past entry.
+    const [needs, loads] = await Promise.all([api.needs(signal, reading, entry !== null), api.originals(signal, now)]);
+    const file = fileOf(loads, page);
     if (state.getBoundingClientRect().top < 0) scrollTo({ top: 0 });
     latest = now;
     fill(news);
     const [components, isBad] = [componentsCard(reading, entry !== null, staleness), badComponents(reading).length > 0];
     return [
-      entries && pastCard(now, entries, page),
+      entries && pastCard(now, entries, file, page),
       entries && stepsCard(entries, part),
       heading(reading, page),
       isBad && components,
       ...openMatters(reading),
       groundsCard(reading),
       ...stampCards(reading, needs),
-      measurementsCard(reading),
+      measurementsCard(reading, file),
+      !entry && originalsCard(loads, page),
       fieldsCard(reading),
       !isBad && components,
     ];

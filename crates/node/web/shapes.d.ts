@@ -71,6 +71,16 @@ export type Stamp = Meaning & { role: string; at: string; warrants: Warrant[]; w
 
 export type Need = Meaning & { need: string; state: string; stamps: (Omit<Warrant, "roles"> & { at: string })[] };
 
+export type Original = {
+  sha256: string;
+  name: string;
+  options: string;
+  at: string;
+  photo: string | null;
+  patches: number;
+  ids: string[];
+};
+
 export type Reading = {
   part: string;
   basis: string;

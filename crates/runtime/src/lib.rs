@@ -20,7 +20,7 @@ pub use twinlaw_exchange::{
 pub use twinlaw_files::Options as FileOptions;
 pub use twinlaw_laws::{Concern, Lack, Laws, ToDo, Verdict};
 pub use twinlaw_merge::{
-    BudgetStatus, Load, Loaded, Mode, RECORD_BYTES_MAX, RawFile, Recorded, TABLET_BUDGET_BYTES,
+    BudgetStatus, Load, Loaded, Mode, OriginalFile, RECORD_BYTES_MAX, RawFile, Recorded, TABLET_BUDGET_BYTES,
     TABLET_BUDGET_BYTES_MIN, Tablet, WORK_LIST_PARTS_MAX, Work, WorkPage, WorkQuery,
 };
 pub use twinlaw_ordered::{

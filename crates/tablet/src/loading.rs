@@ -1,6 +1,7 @@
 //! Inspection files: CSV, QIF, DFQ and JSON Lines.
 
 use crate::error::bad;
+use crate::reading::{time, typed};
 use crate::{Recorded, Result, Tablet, TabletError};
 use std::collections::HashMap;
 use std::io::{self, Read};
@@ -9,7 +10,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use twinlaw_files::{Beside, MAX_JSON_LINES_BYTES};
 pub use twinlaw_files::{BlankCell, BlankTolerance, DateOrder, DecimalMark, GaugeList, LowerTolerance};
 pub use twinlaw_runtime::Mode as LoadMode;
-use twinlaw_runtime::{FileOptions, Load, RawFile};
+use twinlaw_runtime::{At, FileOptions, Load, RawFile};
 
 /// What the inspector says of rows that may be recorded already.
 #[uniffi::remote(Enum)]
@@ -108,6 +109,9 @@ pub struct LoadOptions {
     /// needs its own, as in `EST=-05:00,EDT=-04:00`.
     #[uniffi(default)]
     pub utc_offset: Option<String>,
+    /// Save the file's bytes too, up to 32 MiB.
+    #[uniffi(default)]
+    pub keep: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, uniffi::Record)]
@@ -118,6 +122,26 @@ pub struct Loaded {
     pub left_out: u64,
     /// The ids of the measurements that a replacement took back.
     pub withdrawn: Vec<String>,
+    /// This load saved the file's bytes, even if its rows were recorded already.
+    #[uniffi(default)]
+    pub kept: bool,
+}
+
+/// One load of a file, as a part's history has it.
+#[derive(Debug, Clone, PartialEq, serde::Deserialize, uniffi::Record)]
+pub struct Original {
+    pub sha256: String,
+    pub name: String,
+    /// As on a command line.
+    pub options: String,
+    /// The id of the tablet that loaded it.
+    pub writer: String,
+    #[serde(deserialize_with = "time")]
+    pub at: Option<SystemTime>,
+    /// If the file is kept, `photo` gives its bytes by this id.
+    pub photo: Option<String>,
+    /// Of the patches that the load saved on this part.
+    pub ids: Vec<String>,
 }
 
 impl LoadOptions {
@@ -143,7 +167,8 @@ impl LoadOptions {
             loading: None,
         };
         let written_at_ns = written_at.and_then(|at| at.duration_since(UNIX_EPOCH).ok()?.as_nanos().try_into().ok());
-        Ok((of_the_file, Load { mode: self.mode.unwrap_or_default(), written_at_ns, are_events: false, key: self.key }))
+        let (mode, key, keep) = (self.mode.unwrap_or_default(), self.key, self.keep);
+        Ok((of_the_file, Load { mode, written_at_ns, key, keep, ..Load::default() }))
     }
 }
 
@@ -158,7 +183,7 @@ impl Tablet {
         let file = RawFile { name, bytes, options: &options, beside };
         let loaded = self.host.call(|open| open.runtime.load_file(&file, &load))?;
         let withdrawn = loaded.withdrawn.iter().map(ToString::to_string).collect();
-        Ok(Loaded { recorded: loaded.recorded.into(), left_out: loaded.left_out as u64, withdrawn })
+        Ok(Loaded { recorded: loaded.recorded.into(), left_out: loaded.left_out as u64, withdrawn, kept: loaded.kept })
     }
 }
 
@@ -176,7 +201,13 @@ impl Tablet {
         self.load(&name, &bytes, &|name| read(&file.with_file_name(name)), options)
     }
 
-    /// The same for a file that has no path. The extension of its `name` gives its format.
+    /// The files that a part's patches were loaded from, the earliest load first.
+    pub fn originals(&self, part: &str) -> Result<Vec<Original>, TabletError> {
+        let originals = self.host.read(|open| open.runtime.replica().originals(part, &At::Latest))?;
+        typed(serde_json::json!(originals).to_string().as_bytes())
+    }
+
+    /// As `load_file`, for a file that has no path. The extension of its `name` gives its format.
     ///
     /// `written_at` helps to tell a file that comes again from a new one with equal values. `beside` has the plans that QIF
     /// results refer to, by their names.

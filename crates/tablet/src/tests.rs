@@ -30,6 +30,16 @@ fn count(tablet: &Tablet) -> Result<Recorded> {
         .record(vec![Patch::Count { part, counter, delta: 1, by: None, taken: None, source: None, fields: None }], None)
 }
 
+#[test]
+fn a_kept_file_comes_back_with_the_ids_that_it_saved() {
+    let (_site, [tablet, _]) = tablets();
+    let (sheet, options) = (b"Serial,Char,Value\r\nA,bore,10.01\r\n", LoadOptions { keep: true, ..Default::default() });
+    let loaded = tablet.load_bytes("a.csv", sheet.into(), options, None, None).unwrap();
+    let [original] = &tablet.originals("A").unwrap()[..] else { panic!("it was loaded once") };
+    assert!(loaded.kept && original.ids == loaded.recorded.ids && original.at.is_some());
+    assert_eq!(tablet.photo(original.photo.as_ref().unwrap()).unwrap(), sheet);
+}
+
 /// Runs its closure while the stack unwinds.
 struct Meanwhile<F: FnMut()>(F);
 

@@ -30,6 +30,7 @@ from .types import (
     Need,
     Order,
     OrderAnswer,
+    Original,
     PartStatus,
     Patch,
     Reading,
@@ -107,12 +108,14 @@ class Client:
         mode: LoadMode = "plain",
         beside: Iterable[Path | str] = (),
         key: str | None = None,
+        keep: bool = False,
         **options: Unpack[FileOptions],
     ) -> Loaded:
         """Saves what is new in an inspection file. If a row may be old or new, it raises `may-be-recorded`.
 
         `beside` has the plans that QIF results refer to. With a key, the call is safe to repeat in any mode.
         If this program and the tablet are in different time zones, a file with local times needs `utc_offset`.
+        With `keep`, the file's bytes are saved too, up to 32 MiB, and `original` gives them back at any plant.
         """
         path = Path(file)
         before, content, after = path.stat(), _in_base64(path), path.stat()
@@ -122,6 +125,8 @@ class Client:
         body = _given(
             name=path.name, base64=content, mode=mode, written_at_ns=written_at_ns, options=options, beside=plans
         )
+        # A tablet of an earlier release refuses the field.
+        body |= _given(keep=keep or None)
         headers = {} if key is None else {"Idempotency-Key": key.encode()}
         seasons = ((datetime.now(UTC) - timedelta(days)).astimezone() for days in (0, 182))
         headers["Twinlaw-Utc-Offset"] = ", ".join(it.isoformat()[-len("+01:00") :] for it in seasons).encode()
@@ -206,6 +211,20 @@ class Client:
         """The measurements that count, each with its `id`, its corrected `value`, and whether it is `mismatched`."""
         answer = self._read("POST", "/v1/values", _given(part=part, basis=basis))
         return list(json.loads(answer)["values"])
+
+    def originals(self, part: str, *, basis: str | None = None) -> list[Original]:
+        """The files that the part's patches were loaded from, the earliest load first."""
+        answer = self._json("POST", "/v1/originals", _given(part=part, basis=basis))
+        return cast(dict[str, list[Original]], answer)["originals"]
+
+    def original(self, load: Original) -> bytes:
+        """The bytes of one of `originals`, checked against its hash. It raises `LookupError` if they were not kept."""
+        if load["photo"] is None:
+            raise LookupError(f"{load['name']!r} was loaded without `keep`, so the history has only its hash")
+        content = self.photo(load["photo"])
+        if hashlib.sha256(content).hexdigest() != load["sha256"]:
+            raise ValueError(f"the bytes that were kept for {load['name']!r} do not have its hash")
+        return content
 
     def parts(
         self,

@@ -178,6 +178,22 @@ class Recorded(TypedDict):
 class Loaded(Recorded):
     left_out: int
     withdrawn: list[str]
+    kept: NotRequired[bool]
+
+
+class Original(TypedDict):
+    """One load of a file. `photo` and `length` are there if it was kept, and `ids` are of the patches that it saved."""
+
+    note: str
+    sha256: str
+    name: str
+    options: str
+    writer: str
+    at: str
+    photo: str | None
+    length: int | None
+    patches: int
+    ids: list[str]
 
 
 LoadMode = Literal["plain", "only-new", "again", "replace"]

@@ -7,6 +7,7 @@ mod difference;
 mod entries;
 mod facts;
 mod narrator;
+mod originals;
 mod stamps;
 mod summary;
 mod why;

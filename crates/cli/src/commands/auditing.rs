@@ -1,7 +1,7 @@
 //! Exporting a part, replaying an export with no node, and explaining either.
 
 use super::reading::PartAt;
-use super::{No, Target};
+use super::{No, Target, read_input};
 use crate::client::Problem;
 use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
@@ -81,11 +81,14 @@ pub struct Replay {
     /// Say what this export or another of the part leaves out. It exits with 3 if either leaves out anything
     #[arg(long, value_name = "OTHER", group = "shown", conflicts_with_all = ["part", "basis", "latest"])]
     compare: Option<PathBuf>,
+    /// Say whether the part's values were loaded from this very file. It exits with 3 if not
+    #[arg(long, value_name = "FILE", group = "shown")]
+    original: Option<PathBuf>,
     /// Save the photos in the file to this folder, each under its id
     #[arg(long, value_name = "DIR")]
     photos: Option<PathBuf>,
     /// Readings and trails are JSON already
-    #[arg(long, hide = true, conflicts_with_all = ["why", "since", "compare"])]
+    #[arg(long, hide = true, conflicts_with_all = ["why", "since", "compare", "original"])]
     json: bool,
 }
 
@@ -108,6 +111,12 @@ impl Replay {
                 output::lines(view.difference_from(&dossier.view(part, Some(since))?).lines())
             }
             Replay { compare: Some(other), .. } => compare(&dossier, &other),
+            Replay { original: Some(file), .. } => {
+                let (is_original, report) = view.check_original(&read_input(&file)?);
+                output::lines(report.lines())?;
+                ensure!(is_original, No(format!("{} is not an original of this part", file.display())));
+                Ok(())
+            }
             _ => output::exact(str::from_utf8(&view.reading())?),
         }
     }

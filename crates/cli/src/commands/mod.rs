@@ -12,6 +12,7 @@ pub mod founding;
 mod grounds;
 mod order_lines;
 pub mod ordering;
+pub mod originals;
 mod places;
 pub mod reading;
 pub mod recalling;

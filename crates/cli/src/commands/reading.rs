@@ -267,7 +267,7 @@ impl Trail {
 }
 
 /// By id. A name that several writers have is left out, since it would not tell them apart.
-fn writers_names(target: &Target) -> Result<BTreeMap<String, String>> {
+pub fn writers_names(target: &Target) -> Result<BTreeMap<String, String>> {
     let mut named = BTreeMap::<_, Vec<_>>::new();
     for writer in items(&target.connect()?.get("/v1/writers")?.json()?["writers"]) {
         named.entry(words(&writer["name"])).or_default().push(words(&writer["writer"]));

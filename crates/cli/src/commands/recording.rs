@@ -1,7 +1,7 @@
 //! Patches and plans, from files.
 
 use super::{Format, read_input};
-use crate::client::Client;
+use crate::client::{Answer, Client, Problem};
 use crate::output::{self, counted, items, words};
 use crate::progress;
 use anyhow::{Context, Result, anyhow};
@@ -49,14 +49,15 @@ impl Source {
         self,
         of_part: Options,
         convert: fn(&str, &[u8], &Options, Beside) -> Result<T, twinlaw_files::Error>,
-    ) -> Result<T> {
+    ) -> Result<(T, Vec<u8>, Options)> {
         let Source { file, columns, decimal, lower_tolerance, blank_tolerance, blank_field, ignore, encoding } = self;
         let options =
             Options { columns, decimal, lower_tolerance, blank_tolerance, blank_field, ignore, encoding, ..of_part };
         let name = if file == *"-" { "stdin".into() } else { file.file_name().unwrap_or_default().to_string_lossy() };
         let beside = |name: &str| read_input(&file.with_file_name(name)).map_err(std::io::Error::other);
         let bytes = read_input(&file)?;
-        Ok(progress::of_step("reading the file", || convert(&name, &bytes, &options, &beside))?)
+        let converted = progress::of_step("reading the file", || convert(&name, &bytes, &options, &beside))?;
+        Ok((converted, bytes, options))
     }
 }
 
@@ -93,6 +94,9 @@ pub struct Record {
     /// Whether an empty gauge repeats the one above it
     #[arg(long, value_name = "above|none")]
     blank_gauge: Option<BlankCell>,
+    /// Save the file's bytes too, up to 32 MiB, so that `twinlaw original` gives them back at any plant
+    #[arg(long)]
+    keep: bool,
     /// Check the patches and print them as JSON Lines, and record nothing
     #[arg(long)]
     dry_run: bool,
@@ -137,7 +141,9 @@ fn print_dry_run(Patches { json_lines, outline, .. }: &Patches) -> Result<()> {
 
 fn describe(loaded: &Value) -> Vec<String> {
     let count = |field: &str, one, many| counted(items(&loaded[field]).len() as u64, one, many);
-    vec![match (loaded["repeated"] == true, items(&loaded["withdrawn"]).is_empty()) {
+    let is_kept = loaded["kept"] == true;
+    let saved = match (loaded["repeated"] == true, items(&loaded["withdrawn"]).is_empty()) {
+        (true, _) if is_kept => "its rows are already recorded".into(),
         (true, _) => ALREADY_RECORDED.into(),
         (false, true) => format!("saved {}", count("ids", "patch", "patches")),
         (false, false) => {
@@ -147,7 +153,24 @@ fn describe(loaded: &Value) -> Vec<String> {
                 count("withdrawn", "value", "values")
             )
         }
-    }]
+    };
+    vec![if is_kept { saved + "; the file is now kept" } else { saved }]
+}
+
+/// A tablet of an earlier release refuses the file's hash, and takes the file without.
+fn save(node: &Client, patches: &Patches, load: &Load) -> Result<Answer> {
+    let (outline, json) = (serde_json::to_string(&patches.outline)?, serde_json::to_string(load)?);
+    let body = format!("{{\"outline\":{outline},\"load\":{json}}}\n{}", patches.json_lines);
+    let request = node.request(Method::POST, "/v1/converted-files").header("Content-Type", "application/jsonl");
+    let is_too_old =
+        |problem: &Problem| problem.code == "bad-input" && problem.detail.contains("unknown field `original`");
+    match node.run(request, body) {
+        Err(error) if load.original.is_some() && !load.keep && error.downcast_ref().is_some_and(is_too_old) => {
+            output::warn(["this tablet runs an earlier release, so it does not record the file's hash"]);
+            save(node, patches, &Load { original: None, ..load.clone() })
+        }
+        answer => answer,
+    }
 }
 
 /// Has the tablet stop the failing parts of a file that could not be converted, and adds its answer to the refusal.
@@ -201,30 +224,32 @@ impl Record {
             ..Options::default()
         };
         let converted = self.source.convert(of_part, twinlaw_files::patches);
-        let checked = converted.and_then(|it| super::serials::check(&it, self.data.as_deref()).map(|()| it));
+        let checked = converted.and_then(|it| super::serials::check(&it.0, self.data.as_deref()).map(|()| it));
         let tablet = self.data.as_deref().filter(|_| !self.dry_run);
         let modes = [(self.only_new, Mode::OnlyNew), (self.again, Mode::Again), (self.replace, Mode::Replace)];
         let mode = modes.into_iter().find(|(is_given, _)| *is_given).map_or(Mode::Plain, |(_, mode)| mode);
-        let mut patches = checked.map_err(|refusal| stop_parts(refusal, &file, mode, tablet))?;
+        let (mut patches, bytes, options) = checked.map_err(|refusal| stop_parts(refusal, &file, mode, tablet))?;
         output::warn(&patches.warnings);
         let connect = || Client::connect(self.data.as_deref().context("a short id needs --data")?);
         patches.json_lines = super::short_ids::in_patches(connect, std::mem::take(&mut patches.json_lines))?;
-        let Some(data) = self.data.filter(|_| !self.dry_run) else {
-            return print_dry_run(&patches);
-        };
         let load = Load {
             mode,
             // A file that changes while it is read has no one time of writing.
             written_at_ns: written_before.filter(|before| written_at_ns(&file) == Some(*before)),
             // Only a file is the same when it comes twice. Two equal JSON lines from a script are two events.
             are_events: file == *"-" && patches.outline.text.is_none() && matches!(mode, Mode::Plain | Mode::Again),
-            key: None,
+            keep: self.keep,
+            ..Load::default()
         };
-        let (outline, load) = (serde_json::to_string(&patches.outline)?, serde_json::to_string(&load)?);
-        let body = format!("{{\"outline\":{outline},\"load\":{load}}}\n{}", patches.json_lines);
+        let load = load.of_file(&patches.outline, &bytes, &options);
+        drop(bytes);
+        let Some(data) = self.data.filter(|_| !self.dry_run) else {
+            load.check_keeping(&patches.outline.name)?;
+            return print_dry_run(&patches);
+        };
         let node = Client::connect(&data)?;
-        let request = node.request(Method::POST, "/v1/converted-files").header("Content-Type", "application/jsonl");
-        let loaded = self.format.print_answer(progress::of_step("saving", || node.run(request, body)), describe)?;
+        let loaded =
+            self.format.print_answer(progress::of_step("saving", || save(&node, &patches, &load)), describe)?;
         output::warn(items(&loaded["warnings"]).iter().map(words));
         let left_out = loaded["left_out"].as_u64().filter(|count| *count > 0 && loaded["repeated"] != true);
         output::warn(
@@ -275,7 +300,7 @@ fn needs(text: &str) -> Result<(String, Vec<String>)> {
 
 impl Plan {
     pub fn run(self) -> Result<()> {
-        let plan = self.source.convert(Options::default(), twinlaw_files::plan)?;
+        let (plan, ..) = self.source.convert(Options::default(), twinlaw_files::plan)?;
         let given = Vec::from_iter(self.fields.iter().map(|(name, text)| (&**name, &**text)));
         let steps = self.parts.iter().map(|part| plan.steps(part, &self.revision, self.rename, &given));
         let mut steps = Vec::from_iter(steps.collect::<Result<Vec<_>, _>>()?.into_iter().flatten());

@@ -26,6 +26,7 @@ mod mistakes;
 mod openapi;
 mod operating;
 mod order_streams;
+mod originals;
 mod paging;
 mod parts;
 mod recalls;

@@ -62,7 +62,8 @@ fn a_timed_file_counts_once_however_it_comes_and_piped_json_lines_count_each_tim
         let command = format!("record --data bay {source} --utc-offset +01:00");
         assert!(site.run_with_input(&command, if source == "-" { file } else { "" }).ok().contains("already recorded"));
     }
-    assert_eq!((&load().json()["left_out"], &tablet.reading("P")["entries"]), (&json!(1), &json!(1)));
+    // The value, and the note of its file.
+    assert_eq!((&load().json()["left_out"], &tablet.reading("P")["entries"]), (&json!(1), &json!(2)));
     for _ in 0..2 {
         assert_eq!(
             site.run_with_input("record --data bay -", &json_lines(&[note("P", "seen")])).ok(),

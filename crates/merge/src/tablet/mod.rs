@@ -34,7 +34,7 @@ pub(crate) mod withheld;
 mod work;
 pub(crate) mod work_list;
 
-pub use load::{Load, Loaded, Mode, RawFile};
+pub use load::{Load, Loaded, Mode, OriginalFile, RawFile};
 pub use record::{RECORD_BYTES_MAX, Recorded};
 pub use work::{Work, WorkPage, WorkQuery};
 pub use work_list::WORK_LIST_PARTS_MAX;

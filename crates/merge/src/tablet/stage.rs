@@ -13,7 +13,8 @@ use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Body, Entry, Time};
 use twinlaw_history::{Basis, Domain, EffectId, EntryId, Header, KeyId, Nonce, Position, limits};
 use twinlaw_laws::{
-    Concern, Draft, Heard, Occasion, RECALLS, State, Verdict, check_sound, meet_recalls, place_in_call, seen_for,
+    Concern, Draft, Heard, Occasion, RECALLS, State, Verdict, check_sound, is_an_originals_mark, meet_recalls,
+    place_in_call, seen_for,
 };
 use twinlaw_replica::read::extended;
 use twinlaw_replica::{Code, Error, Result};
@@ -278,7 +279,9 @@ impl<'a> Stage<'a> {
         share.report.add((part, desk.state()), &self.recalls, &share.ids, drafts.iter().zip(warnings));
         // A fix reads the state. Only a new value that passes gives nobody a reason to act.
         let can_wait = drafts.iter().all(|(index, draft)| share.report.passes(*index) && !draft.reads_state());
-        share.change.is_pressing |= !can_wait || share.ids.len() > WAITING_VALUES_MAX;
+        // A file's notes go when its rows do.
+        let is_pressing = !can_wait || share.ids.len() > WAITING_VALUES_MAX;
+        share.change.is_pressing |= is_pressing && !marks.iter().any(is_an_originals_mark);
         share.records.extend(lane.take_record(part));
         share.change.lanes.insert(part.to_owned(), lane);
         Ok(())

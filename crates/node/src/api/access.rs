@@ -13,13 +13,14 @@ use axum::response::Response;
 use twinlaw_runtime::{Authority, Code, WaitingOrder};
 
 /// Reads that are posted only because what they name does not fit in a URL.
-const POSTED_READS: [&str; 13] = [
+const POSTED_READS: [&str; 14] = [
     "/v1/dry-run",
     "/v1/export",
     "/v1/graph",
     "/v1/held-photos",
     "/v1/known",
     "/v1/needs",
+    "/v1/originals",
     "/v1/reading",
     "/v1/table",
     "/v1/to-sign",

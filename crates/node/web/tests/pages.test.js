@@ -151,6 +151,23 @@ test("a measurement's result is in view on a screen of any width", () =>
     }
   }));
 
+test("a value leads to its original file, which is saved if it was kept", async () => {
+  const sheets = { "kept.csv": "Serial,Char,Value\r\nF-1,bore,10.01\r\n", "b.csv": "Serial,Char,Value\nF-1,depth,5\n" };
+  for (const [name, text] of Object.entries(sheets)) {
+    await bay.call("POST", "files", JSON.stringify({ name, base64: btoa(text), keep: name === "kept.csv" }));
+  }
+  const use = async (/** @type {Page} */ page) => {
+    await hasRow(page, "Measurements", "depth", "b.csv");
+    await hasRow(page, "Original files", "b.csv", "not kept");
+    const saving = page.waitForEvent("download");
+    await card(page, "Measurements").getByRole("button", { name: "kept.csv" }).click();
+    assert.equal(readFileSync(await (await saving).path(), "utf8"), sheets["kept.csv"]);
+    await page.getByRole("link", { name: "bore: 10.01" }).click();
+    await card(page, "As it stood at this entry").getByRole("button", { name: "kept.csv" }).waitFor();
+  };
+  await visit(partLink("F-1"), use, bay, bay.token);
+});
+
 test("an entry shows the part as it stood there, and that is what is exported", () =>
   visit(partLink(PART), async (page) => {
     const exported = async () => {

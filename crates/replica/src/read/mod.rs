@@ -85,6 +85,12 @@ impl Replica {
         Ok(twinlaw_laws::trail(&lane))
     }
 
+    /// The files that a part's patches were loaded from.
+    pub fn originals(&self, part: &str, at: &At) -> Result<Vec<twinlaw_laws::Original>> {
+        let lane = self.reader_for(part, at)?.lane_at(part, at)?;
+        Ok(twinlaw_laws::originals(&lane))
+    }
+
     /// The lines of a part's trail that are past `after`. They are made as they are taken.
     pub fn trail_after(&self, part: &str, at: &At, after: Option<Position>) -> Result<Trail> {
         let lane = self.reader_for(part, at)?.lane_at(part, at)?;

@@ -188,8 +188,8 @@ fn a_call_and_a_file_count_once_after_their_part_was_let_go_also_from_a_backup()
         assert!(refusal.to_string().contains("disk budget"), "{refusal}");
     }
     bring_back_old(&mut world, tablet, plants[0]);
-    // The tablet could not tell the part's plan, so each of the refused sheet's two values has a flag.
-    assert_eq!(world.read(plants[0], "old").unwrap()["entries"], 10 + 2);
+    // The tablet could not tell the part's plan, so each of the refused sheet's two values has a flag. The one load has a note.
+    assert_eq!(world.read(plants[0], "old").unwrap()["entries"], 10 + 2 + 1);
     assert_eq!(world.record_with_key(tablet, &long, Some("long")).unwrap().ids, of_long.ids);
     assert_eq!(world.record_with_key(tablet, COUNT, Some("key")).unwrap().ids, first.ids);
     assert_eq!(world.load(tablet, "a.csv", &corrected, Mode::Replace).unwrap().withdrawn, loaded[1..]);

@@ -184,7 +184,8 @@ fn a_load_notes_once_that_it_left_out_another_tablets_row() {
         world.sync(tablet, plant).unwrap();
         assert_eq!(saved(&mut world, tablet, &text), Some(0));
         world.sync(tablet, plant).unwrap();
-        assert_eq!(world.read(plant, "P").unwrap()["entries"], 2);
+        // The row, the note of its file, and this note.
+        assert_eq!(world.read(plant, "P").unwrap()["entries"], 3);
         wipe(&mut world, tablet);
     }
 }

@@ -12,6 +12,7 @@ mod keyed;
 mod logs;
 mod marks;
 mod memory;
+mod original;
 mod raw;
 mod refusal;
 mod rivals;
@@ -32,6 +33,7 @@ use held::{Unmarked, nonce_of};
 use keyed::{Manner, Saved};
 use logs::Overlaps;
 use memory::{Known, Log, Memory, Print};
+use original::Noted;
 use refusal::Doubt;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +48,7 @@ use twinlaw_replica::{Code, Error, Result};
 
 pub use forgotten::bears_on_loads;
 pub(crate) use logs::is_of_a_file;
+pub use original::OriginalFile;
 pub use raw::RawFile;
 pub(crate) use subjects::Subjects;
 
@@ -82,6 +85,12 @@ pub struct Load {
     /// A second load with this key and the same file saves nothing, even with [`Mode::Again`].
     #[serde(skip)]
     pub key: Option<String>,
+    /// The file's bytes are saved as an attachment.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keep: bool,
+    /// [`Load::of_file`] gives this. With none, the load leaves no note of its file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub original: Option<OriginalFile>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
@@ -93,6 +102,9 @@ pub struct Loaded {
     pub left_out: usize,
     /// The measurements that [`Mode::Replace`] took back.
     pub withdrawn: Vec<EntryId>,
+    /// This load saved the file's bytes, even if it is `repeated`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub kept: bool,
 }
 
 impl Tablet {
@@ -126,6 +138,7 @@ impl Tablet {
     fn save_file(&self, outline: &Outline, json_lines: &str, load: &Load, now_ms: i64) -> Result<Loaded> {
         let tablet = self.state();
         let located = |error: Error| Error::new(error.kind(), outline.locate(error.detail().to_owned()));
+        load.check_keeping(&outline.name)?;
         let drafts = parse_call(json_lines.as_bytes()).map_err(located)?;
         if drafts.len() != outline.places.len() {
             return Err(Error::new(Code::BadInput, "the outline needs one place for each patch"));
@@ -139,10 +152,11 @@ impl Tablet {
         let memory = Memory { unsealed: &journal.unsealed, snapshot: &snapshot };
         let text = &stand_ins::Text::new(outline.text.as_deref().unwrap_or(json_lines));
         let transaction = Transaction { replica: self, memory, outline, text, load, now, forgot_until };
-        let mut loaded = transaction.run(&mut stage, json_lines, drafts).map_err(located)?;
+        let (mut loaded, noted) = transaction.run(&mut stage, json_lines, drafts).map_err(located)?;
         let staged = stage.finish();
         self.commit_staged(tablet, journal, staged)?;
-        tablet.ages.lock().on_saved((loaded.recorded.ids.len() + loaded.withdrawn.len()) as u64, now_ms);
+        tablet.ages.lock().on_saved((loaded.recorded.ids.len() + loaded.withdrawn.len() + noted.notes) as u64, now_ms);
+        loaded.kept = noted.is_kept;
         loaded.recorded.warnings = loaded.recorded.warnings.into_iter().map(|it| outline.locate(it)).collect();
         Ok(loaded)
     }
@@ -159,7 +173,7 @@ struct Transaction<'a> {
 }
 
 impl Transaction<'_> {
-    fn run(&self, stage: &mut Stage<'_>, json_lines: &str, mut drafts: Vec<Draft>) -> Result<Loaded> {
+    fn run(&self, stage: &mut Stage<'_>, json_lines: &str, mut drafts: Vec<Draft>) -> Result<(Loaded, Noted)> {
         let Transaction { outline, load, now, .. } = *self;
         let file = File { outline, drafts: &drafts };
         let text = outline.text.as_deref().unwrap_or(json_lines);
@@ -169,7 +183,7 @@ impl Transaction<'_> {
         let memo = key.map(|key| key.memo(self.memory.unsealed, self.memory.snapshot)).transpose()?.flatten();
         // The memo of a file has no spans, and nor has one that an earlier release kept for events.
         if load.are_events && memo.as_ref().is_none_or(|memo| !memo.spans.is_empty()) {
-            return self.save_events(stage, drafts, key, memo.is_some());
+            return Ok((self.save_events(stage, drafts, key, memo.is_some())?, Noted::default()));
         }
         if let Some(key) = &key {
             let saved = self.find_saved(&file, key)?;
@@ -210,7 +224,9 @@ impl Transaction<'_> {
         self.mark(&mut drafts, (nonce, is_shared), manner, &found);
         let (new, mut old) = self.settle(drafts, &found)?;
         let untouched = self.untouched_parts(&found, &new, lacking)?;
+        let changed = parts_of(new.iter().map(|it| &*it.part).chain(lacking.iter().map(|it| &*it.0)));
         let mut recorded = stage.add(of_this_file(new, Some(nonce)).marked(mark).marked(local_mark))?;
+        let noted = self.note_original(stage, (&changed, Some(nonce)), old.iter().map(|it| &*it.part))?;
         stage.add(of_this_file(notes(untouched, LEFT_OUT)?, None))?;
         // A replacement that changes nothing now could withdraw a later one when it is repeated.
         let changes_nothing = load.mode == Mode::Replace && recorded.ids.is_empty() && lacking.is_empty();
@@ -228,7 +244,8 @@ impl Transaction<'_> {
         }
         let is_in_vain = manner.is_in_vain && !recorded.ids.is_empty();
         recorded.warnings.extend(is_in_vain.then(|| NOTHING_TO_REPLACE.to_owned()));
-        Ok(Loaded::of(recorded, old.len(), lacking.iter().flat_map(|(_, targets)| targets.iter().copied()).collect()))
+        let withdrawn = lacking.iter().flat_map(|(_, targets)| targets.iter().copied()).collect();
+        Ok((Loaded::of(recorded, old.len(), withdrawn), noted))
     }
 
     /// The log of the longest loaded text that the file starts with, if only this tablet's runs still show that load.
@@ -338,7 +355,7 @@ impl Transaction<'_> {
         (key, is_remembered): (&Key, bool),
         known: &Known,
         saved: &BTreeMap<String, Saved>,
-    ) -> Result<Loaded> {
+    ) -> Result<(Loaded, Noted)> {
         let (file, count) = (File { outline: self.outline, drafts: &drafts }, drafts.len());
         let first = saved.values().find_map(|it| Some((it.nonce?, it.manner)));
         let first = first.filter(|(_, manner)| manner.is_whole && !is_remembered);
@@ -374,16 +391,19 @@ impl Transaction<'_> {
         let mut is_held = ids.iter().map(Option::is_some);
         let (held, mut others): (Vec<_>, Vec<_>) = drafts.into_iter().partition(|_| is_held.next() == Some(true));
         let mut judged = Vec::from_iter(held.into_iter().zip(ids.into_iter().flatten()));
+        let changed = parts_of(others.iter().filter(|_| first.is_some()).map(|it| &*it.part));
         if let Some((nonce, manner)) = first {
             let call = Call::of_drafts(others.clone(), Some(nonce), self.now).marked(Some(keyed::mark(key, manner)));
             judged.extend(others.drain(..).zip(stage.add(call.marked(local_mark))?.ids));
             judged.sort_by_key(|(draft, _)| draft.line);
         }
+        let parts = judged.iter().map(|(draft, _)| draft).chain(&others).map(|it| &*it.part);
+        let noted = self.note_original(stage, (&changed, first.map(|(nonce, _)| nonce)), parts)?;
         stage.keep_lost_photos(&mut others)?;
         let (drafts, ids) = judged.into_iter().unzip();
         let mut recorded = stage.answer_again(Call::of_drafts(drafts, None, self.now), ids)?;
         recorded.warnings.extend(saved.values().any(|it| it.manner.is_in_vain).then(|| NOTHING_TO_REPLACE.to_owned()));
-        Ok(Loaded::of_repeat(recorded, count))
+        Ok((Loaded::of_repeat(recorded, count), noted))
     }
 
     fn mark(&self, drafts: &mut [Draft], (nonce, is_shared): (Nonce, bool), manner: Manner, found: &Findings) {
@@ -584,6 +604,10 @@ fn withdrawals(by_part: &[(String, Vec<EntryId>)], text: &str, source: Option<&s
     Ok(parse_patches(String::from_iter(each.map(|patch| format!("{patch}\n"))).as_bytes())?)
 }
 
+fn parts_of<'p>(parts: impl Iterator<Item = &'p str>) -> BTreeSet<String> {
+    foldhash::HashSet::from_iter(parts).into_iter().map(str::to_owned).collect()
+}
+
 fn notes<'p>(parts: impl IntoIterator<Item = &'p str>, text: &str) -> Result<Vec<Draft>> {
     let note = |part| format!("{}\n", serde_json::json!({"kind": "note", "part": part, "text": text}));
     Ok(parse_patches(String::from_iter(parts.into_iter().map(note)).as_bytes())?)
@@ -603,6 +627,6 @@ impl Loaded {
 
     fn of(recorded: Recorded, left_out: usize, withdrawn: Vec<EntryId>) -> Loaded {
         let repeated = recorded.ids.is_empty() && withdrawn.is_empty();
-        Loaded { recorded: Recorded { repeated, ..recorded }, left_out, withdrawn }
+        Loaded { recorded: Recorded { repeated, ..recorded }, left_out, withdrawn, kept: false }
     }
 }

@@ -28,7 +28,8 @@ impl Tablet {
         patches
             .check_serials(|part| self.knows_or_follows(part))
             .map_err(|it| self.refuse(&it, &patches.skimmed(), load.mode, now_ms))?;
-        let mut loaded = self.load(&patches.outline, &patches.json_lines, load, now_ms)?;
+        let load = load.clone().of_file(&patches.outline, file.bytes, file.options);
+        let mut loaded = self.load(&patches.outline, &patches.json_lines, &load, now_ms)?;
         loaded.recorded.warnings.extend(patches.warnings);
         Ok(loaded)
     }

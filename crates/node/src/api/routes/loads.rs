@@ -34,6 +34,8 @@ struct FileBody {
     mode: Mode,
     written_at_ns: Option<i64>,
     #[serde(default)]
+    keep: bool,
+    #[serde(default)]
     options: Options,
     /// The plans that QIF results refer to, in base64 by their names.
     #[serde(default)]
@@ -51,7 +53,7 @@ async fn file(
     let offsets = offsets.map(|all| all.split(',').map(|it| it.trim().parse()).collect::<Result<Vec<_>, _>>());
     let offsets = offsets.transpose().map_err(|cause| Problem::bad_input(format!("Twinlaw-Utc-Offset: {cause}")))?;
     let load = move |runtime: &Runtime| {
-        let FileBody { name, base64, mode, written_at_ns, mut options, beside } = body.json()?;
+        let FileBody { name, base64, mode, written_at_ns, keep, mut options, beside } = body.json()?;
         options.loading = offsets.map(|offsets| Loading::here_and_now().sent_from(&offsets));
         let bytes = STANDARD_PAD_INDIFFERENT.decode(base64);
         let bytes = bytes.map_err(|cause| Problem::bad_input(format!("the body: bad base64: {cause}")))?;
@@ -60,7 +62,8 @@ async fn file(
             STANDARD_PAD_INDIFFERENT.decode(base64).map_err(std::io::Error::other)
         };
         let file = RawFile { name: &name, bytes: &bytes, options: &options, beside: &beside };
-        Ok(Json(runtime.load_file(&file, &Load { mode, written_at_ns, are_events: false, key })?).into_response())
+        let load = Load { mode, written_at_ns, key, keep, ..Load::default() };
+        Ok(Json(runtime.load_file(&file, &load)?).into_response())
     };
     api.writes.run(load).await
 }

@@ -21,6 +21,7 @@ pub(super) fn routes() -> Router<Api> {
         .route("/v1/graph", by_query_or_body(View::Graph))
         .route("/v1/values", by_query_or_body(View::Values))
         .route("/v1/needs", by_query_or_body(View::Needs))
+        .route("/v1/originals", by_query_or_body(View::Originals))
         .route("/v1/frontier", get(frontier))
         .route("/v1/changes", get(changes))
         .route("/v1/photo", get(photo))
@@ -34,6 +35,7 @@ enum View {
     Graph,
     Values,
     Needs,
+    Originals,
 }
 
 #[derive(serde::Deserialize)]
@@ -111,6 +113,12 @@ async fn read(api: Api, view: View, marks: FindingMarks, asked: Read) -> Answer<
         View::Needs => {
             let needs = |replica: &Replica, part: &str, at: &At| replica.needs(part, at, twinlaw_runtime::wall_ms());
             Ok(Json(serde_json::json!({ "needs": fetch_once_held(&api, asked, needs).await? })).into_response())
+        }
+        View::Originals => {
+            let originals = |replica: &Replica, part: &str, at: &At| {
+                Ok(serde_json::json!({ "originals": replica.originals(part, at)? }).to_string().into_bytes())
+            };
+            fetch_once_held(&api, asked, originals).await.map(json)
         }
         View::Graph => {
             let (skip, limit) = (skip.unwrap_or(0), limit.unwrap_or(limits::GRAPH_PAGE_DEFAULT));

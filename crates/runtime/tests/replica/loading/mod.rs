@@ -4,6 +4,7 @@ mod earlier;
 mod grown;
 mod keyed;
 mod options;
+mod originals;
 mod other_files;
 mod other_tablets;
 mod random;

@@ -1,0 +1,33 @@
+# Original files
+
+## The problem
+
+An auditor asks for the machine's own file behind a value. The history had only `cmm4.dfq:10`, so nobody could show which bytes were loaded, or recall the parts of a file that turned out wrong.
+
+## Where the hash goes
+
+No option needed a new schema, and a fleet that is not finalised had to keep working with tablets of `cb3e7c20`. We weighed these by reading the code, and built only the last.
+
+| option | why not, or why |
+| --- | --- |
+| A field on every value | A row's mark is a hash of its fields. The same row in a grown log, or in a copy with other line ends, would count twice. |
+| An id in the `seen` of the load's runs | It costs no run, but a recall cannot find it, and it has no room for a name, options or bytes. |
+| A note at the end of the load's own run | An earlier tablet takes each patch of such a run for a row of the file. The note would be a row that the next version lacks, and that version would no longer go on with its log. |
+| **A note in a run of its own** | Every release reads it as any note. A recall, a listing and a table find its fields with no new code. |
+
+A note that a person types can have the same fields. So the loader's run has a mark, which also names the load. The mark, and not the note's parent, ties values to their file,
+because a run's parents can include the heads of the tablet's former life.
+
+## Which parts get a note
+
+A note on every part of the file would make a recall by hash hold all of them. But a log with 400 parts that is loaded after each part would write 80,000 notes, most of them on released parts, where any entry spoils an `expect` and fetches an archived lane.
+So only the parts that a load changes get one, and the second field, `file_name`, recalls all versions of a log.
+
+JSON Lines get no note unless they are kept. Nothing converts them, so their signed patches already are the original.
+
+`--keep` of a file whose rows are all recorded would have said "nothing changed" and kept nothing. It now keeps the file once. A memo remembers that after the tablet has let go of the lanes, or a script that loads a folder each hour would add notes for ever.
+
+## Left out
+
+- The plan that a QIF file refers to is not kept.
+- `replay --original` compares the hash, and does not convert the file again. A reader of a later release may read more of it, so a difference would prove nothing.
