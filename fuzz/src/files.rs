@@ -36,7 +36,22 @@ pub fn convert(name: &str, input: &[u8]) -> Option<()> {
         let drafts = unless_too_large(twinlaw_laws::parse_patches(patches.json_lines.as_bytes()));
         assert!(drafts.is_none_or(|drafts| drafts.len() == patches.count));
     });
+    if let Some(needed) = twinlaw_files::options_for_patches(name, file, &options, &beside) {
+        let saved = Options::default().with_saved("saved", needed.as_bytes());
+        assert!(saved.is_ok() || needed.len() > 64 << 10, "{needed}\n{saved:?}");
+    }
     plan.or(patches)
+}
+
+/// What a saved file says must read back from the words that a load's note has.
+pub fn saved_options(input: &[u8]) -> Option<()> {
+    let options = Options::default().with_saved("saved", input).ok()?;
+    assert_eq!(options.with_saved("empty", b"").unwrap().words(), options.words());
+    Some(())
+}
+
+pub fn saved_options_seeds() -> Vec<Vec<u8>> {
+    vec!["# CMM\r\n--part 'PN/{serial}' --rename\n--column \"value=Ist\" --ignore=x --decimal comma --utc-offset EST=-05:00".into()]
 }
 
 /// The limits on names and texts are the node's to enforce.

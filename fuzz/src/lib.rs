@@ -38,6 +38,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "csv", run: |input| files::convert("a.csv", input), seeds: files::csv_seeds },
     Target { name: "qif", run: |input| files::convert("a.qif", input), seeds: files::qif_seeds },
     Target { name: "dfq", run: |input| files::convert("a.dfq", input), seeds: files::dfq_seeds },
+    Target { name: "options", run: files::saved_options, seeds: files::saved_options_seeds },
     Target { name: "cbor", run: values::cbor, seeds: values::cbor_seeds },
     Target { name: "enrolment", run: values::enrolment, seeds: values::enrolment_seeds },
     Target { name: "stamp", run: stamps::stamp, seeds: stamps::stamp_seeds },

@@ -129,6 +129,16 @@ def test_a_file_is_loaded_once_and_its_correction_needs_a_mode(site: Path) -> No
         assert (bore["count"], bore["min"]) == (2, "10.03")
 
 
+def test_a_refusal_gives_the_options_to_save(site: Path) -> None:
+    sheet, saved = site / "odd.csv", site / "odd.options"
+    sheet.write_text("Serial,Char,Value,Foo,Bar\nO,bore,10.01,x1,y2\n")
+    with node(site, "tablet") as tablet:
+        with pytest.raises(Problem, match="all the options") as refusal:
+            tablet.load(sheet)
+        saved.write_text(refusal.value.detail.partition("\n")[2])
+        assert len(tablet.load(sheet, options_file=saved)["ids"]) == 1
+
+
 def test_a_kept_file_comes_back_whole(site: Path) -> None:
     sheet = site / "kept.csv"
     sheet.write_bytes(b"Serial,Char,Value\r\nK,bore,10.01\r\n")

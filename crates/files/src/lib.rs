@@ -17,6 +17,7 @@ mod json_lines;
 mod kept;
 mod lots;
 mod mentions;
+mod needed;
 mod number;
 mod options;
 mod outline;
@@ -106,46 +107,73 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
     remembered::while_reading(|| convert_results(name, bytes, options, beside))
 }
 
+/// For a file that [`patches`] has refused: all the options that it needs, as the text of a file for [`Options::with_saved`].
+/// None if its refusal already says all.
+pub fn options_for_patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> Option<String> {
+    let read = |options: &Options| read_results(name, bytes, options, beside, &mut BTreeSet::new()).err();
+    let failures = |options: &Options| {
+        skim(name, bytes, options, beside).map_or(0, |it| it.results.iter().filter(|result| result.fails).count())
+    };
+    remembered::while_reading(|| needed::options(options, bytes.len(), read, failures))
+}
+
+/// The same for a file that [`plan`] has refused.
+pub fn options_for_plan(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> Option<String> {
+    needed::options(options, bytes.len(), |options| plan(name, bytes, options, beside).err(), |_| 0)
+}
+
+/// `failing` gets the lines with a failure, also if the file is refused.
+fn read_results(
+    name: &str,
+    bytes: &[u8],
+    options: &Options,
+    beside: Beside,
+    failing: &mut BTreeSet<usize>,
+) -> Result<Patches, Error> {
+    let text = text::decode(name, bytes, options)?;
+    let mut warnings = Warnings::default();
+    let mut sheet = sheet::Sheet::new(options, &mut warnings, failing);
+    let format = Format::of(name, &text);
+    followed::check(options, format, Purpose::Results)?;
+    let json_lines = match format {
+        Format::JsonLines => Some(json_lines::read(&text, options)?),
+        Format::Csv => table::results(&text, options, &mut sheet).map(|()| None)?,
+        Format::Qif => qif::results(&text, options, beside, &mut sheet).map(|()| None)?,
+        Format::Dfq => dfq::results(&text, options, &mut sheet).map(|()| None)?,
+    };
+    if options.missing_serial.as_deref().is_some_and(|serial| !sheet.parts.has_serial(serial)) {
+        return Err(followed::passed_over("--missing-serial", "this file, in which no component lacks one"));
+    }
+    let in_doubt = sheet.parts_in_doubt();
+    let (json_lines, outline) = match json_lines {
+        Some(own) => own,
+        None => sheet
+            .into_json_lines(name)
+            .map(|(json_lines, outline)| (json_lines, Outline { text: Some(text.into_owned()), ..outline }))?,
+    };
+    if outline.places.is_empty() {
+        return Err(Error::new("it holds no results"));
+    }
+    let (count, outline) = (outline.places.len(), Outline { name: name.to_owned(), ..outline });
+    Ok(Patches {
+        json_lines,
+        count,
+        warnings: warnings.finish(name),
+        outline,
+        in_doubt,
+        failing: failing.iter().copied().collect(),
+    })
+}
+
+fn skim(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> Option<Skimmed> {
+    let (text, _) = text::decode_loosely(name, bytes, options).ok()?;
+    Some(Skimmed::of_text(name, text.into_owned(), options, beside))
+}
+
 fn convert_results(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> Result<Patches, Error> {
     let mut failing = BTreeSet::new();
-    let mut convert = || {
-        let text = text::decode(name, bytes, options)?;
-        let mut warnings = Warnings::default();
-        let mut sheet = sheet::Sheet::new(options, &mut warnings, &mut failing);
-        let format = Format::of(name, &text);
-        followed::check(options, format, Purpose::Results)?;
-        let json_lines = match format {
-            Format::JsonLines => Some(json_lines::read(&text, options)?),
-            Format::Csv => table::results(&text, options, &mut sheet).map(|()| None)?,
-            Format::Qif => qif::results(&text, options, beside, &mut sheet).map(|()| None)?,
-            Format::Dfq => dfq::results(&text, options, &mut sheet).map(|()| None)?,
-        };
-        if options.missing_serial.as_deref().is_some_and(|serial| !sheet.parts.has_serial(serial)) {
-            return Err(followed::passed_over("--missing-serial", "this file, in which no component lacks one"));
-        }
-        let in_doubt = sheet.parts_in_doubt();
-        let (json_lines, outline) = match json_lines {
-            Some(own) => own,
-            None => sheet
-                .into_json_lines(name)
-                .map(|(json_lines, outline)| (json_lines, Outline { text: Some(text.into_owned()), ..outline }))?,
-        };
-        if outline.places.is_empty() {
-            return Err(Error::new("it holds no results"));
-        }
-        let (count, outline) = (outline.places.len(), Outline { name: name.to_owned(), ..outline });
-        Ok(Patches {
-            json_lines,
-            count,
-            warnings: warnings.finish(name),
-            outline,
-            in_doubt,
-            failing: failing.iter().copied().collect(),
-        })
-    };
-    convert().map_err(|error| {
-        let text = text::decode_loosely(name, bytes, options).map(|it| it.0.into_owned()).ok();
-        let skimmed = text.map(|text| Box::new(Skimmed::of_text(name, text, options, beside)));
+    read_results(name, bytes, options, beside, &mut failing).map_err(|error| {
+        let skimmed = skim(name, bytes, options, beside).map(Box::new);
         failing.extend(skimmed.iter().flat_map(|it| &it.results).filter(|it| it.fails).map(|it| it.line));
         // The error may be in a plan that the file refers to.
         let is_its_own = error.file.is_empty() || error.file == name;

@@ -112,6 +112,9 @@ pub struct LoadOptions {
     /// Save the file's bytes too, up to 32 MiB.
     #[uniffi(default)]
     pub keep: bool,
+    /// The text of a file for `twinlaw record --options`. A refusal ends with one if its file needs several options.
+    #[uniffi(default)]
+    pub saved_options: Option<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, uniffi::Record)]
@@ -165,6 +168,10 @@ impl LoadOptions {
             blank_field: self.blank_field,
             encoding: self.encoding,
             loading: None,
+        };
+        let of_the_file = match self.saved_options {
+            Some(saved) => of_the_file.with_saved("its text", saved.as_bytes()).map_err(bad("the saved options"))?,
+            None => of_the_file,
         };
         let written_at_ns = written_at.and_then(|at| at.duration_since(UNIX_EPOCH).ok()?.as_nanos().try_into().ok());
         let (mode, key, keep) = (self.mode.unwrap_or_default(), self.key, self.keep);

@@ -109,6 +109,7 @@ class Client:
         beside: Iterable[Path | str] = (),
         key: str | None = None,
         keep: bool = False,
+        options_file: Path | str | None = None,
         **options: Unpack[FileOptions],
     ) -> Loaded:
         """Saves what is new in an inspection file. If a row may be old or new, it raises `may-be-recorded`.
@@ -116,6 +117,7 @@ class Client:
         `beside` has the plans that QIF results refer to. With a key, the call is safe to repeat in any mode.
         If this program and the tablet are in different time zones, a file with local times needs `utc_offset`.
         With `keep`, the file's bytes are saved too, up to 32 MiB, and `original` gives them back at any plant.
+        `options_file` is a saved file of options, as for `twinlaw record --options`.
         """
         path = Path(file)
         before, content, after = path.stat(), _in_base64(path), path.stat()
@@ -125,8 +127,9 @@ class Client:
         body = _given(
             name=path.name, base64=content, mode=mode, written_at_ns=written_at_ns, options=options, beside=plans
         )
-        # A tablet of an earlier release refuses the field.
-        body |= _given(keep=keep or None)
+        saved = None if options_file is None else Path(options_file).read_text("utf-8-sig")
+        # A tablet of an earlier release refuses these fields.
+        body |= _given(keep=keep or None, saved_options=saved)
         headers = {} if key is None else {"Idempotency-Key": key.encode()}
         seasons = ((datetime.now(UTC) - timedelta(days)).astimezone() for days in (0, 182))
         headers["Twinlaw-Utc-Offset"] = ", ".join(it.isoformat()[-len("+01:00") :] for it in seasons).encode()

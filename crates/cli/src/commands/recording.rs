@@ -4,7 +4,7 @@ use super::{Format, read_input};
 use crate::client::{Answer, Client, Problem};
 use crate::output::{self, counted, items, words};
 use crate::progress;
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
@@ -21,6 +21,9 @@ use ureq::http::Method;
 struct Source {
     /// The file to read, or - for standard input
     file: PathBuf,
+    /// A saved file of the options that say how to read such files, as on a command line. A refusal prints one
+    #[arg(long, value_name = "FILE")]
+    options: Option<PathBuf>,
     /// The heading that holds a field, in a CSV file of another layout. Give it once for each
     #[arg(long = "column", value_name = "FIELD=HEADING")]
     columns: Vec<Column>,
@@ -44,20 +47,45 @@ struct Source {
     encoding: Option<String>,
 }
 
+/// A file as it is on disk, with all the options for reading it.
+struct Opened {
+    path: PathBuf,
+    name: String,
+    bytes: Vec<u8>,
+    options: Options,
+}
+
 impl Source {
-    fn convert<T>(
-        self,
-        of_part: Options,
-        convert: fn(&str, &[u8], &Options, Beside) -> Result<T, twinlaw_files::Error>,
-    ) -> Result<(T, Vec<u8>, Options)> {
-        let Source { file, columns, decimal, lower_tolerance, blank_tolerance, blank_field, ignore, encoding } = self;
-        let options =
+    fn open(self, of_part: Options) -> Result<Opened> {
+        let Source { columns, decimal, lower_tolerance, blank_tolerance, blank_field, ignore, encoding, .. } = self;
+        let mut options =
             Options { columns, decimal, lower_tolerance, blank_tolerance, blank_field, ignore, encoding, ..of_part };
-        let name = if file == *"-" { "stdin".into() } else { file.file_name().unwrap_or_default().to_string_lossy() };
-        let beside = |name: &str| read_input(&file.with_file_name(name)).map_err(std::io::Error::other);
-        let bytes = read_input(&file)?;
-        let converted = progress::of_step("reading the file", || convert(&name, &bytes, &options, &beside))?;
-        Ok((converted, bytes, options))
+        if let Some(saved) = &self.options {
+            ensure!(*saved != *"-" || self.file != *"-", "the file and its options cannot both be standard input");
+            options = options.with_saved(&saved.to_string_lossy(), &read_input(saved)?)?;
+        }
+        let path = self.file;
+        let name = if path == *"-" { "stdin".into() } else { path.file_name().unwrap_or_default().to_string_lossy() };
+        Ok(Opened { name: name.into_owned(), bytes: read_input(&path)?, path, options })
+    }
+}
+
+impl Opened {
+    fn read<T>(&self, read: fn(&str, &[u8], &Options, Beside) -> T) -> T {
+        let beside = |name: &str| read_input(&self.path.with_file_name(name)).map_err(std::io::Error::other);
+        progress::of_step("reading the file", || read(&self.name, &self.bytes, &self.options, &beside))
+    }
+
+    /// Ends a refusal with all the options that the file needs.
+    fn advise(
+        &self,
+        refusal: anyhow::Error,
+        needed: fn(&str, &[u8], &Options, Beside) -> Option<String>,
+    ) -> anyhow::Error {
+        match self.read(needed) {
+            Some(needed) => anyhow!("{refusal:#}\n{needed}"),
+            None => refusal,
+        }
     }
 }
 
@@ -223,12 +251,15 @@ impl Record {
             blank_gauge,
             ..Options::default()
         };
-        let converted = self.source.convert(of_part, twinlaw_files::patches);
-        let checked = converted.and_then(|it| super::serials::check(&it.0, self.data.as_deref()).map(|()| it));
+        let opened = self.source.open(of_part)?;
         let tablet = self.data.as_deref().filter(|_| !self.dry_run);
         let modes = [(self.only_new, Mode::OnlyNew), (self.again, Mode::Again), (self.replace, Mode::Replace)];
         let mode = modes.into_iter().find(|(is_given, _)| *is_given).map_or(Mode::Plain, |(_, mode)| mode);
-        let (mut patches, bytes, options) = checked.map_err(|refusal| stop_parts(refusal, &file, mode, tablet))?;
+        let refused = |refusal| stop_parts(refusal, &file, mode, tablet);
+        let converted = opened.read(twinlaw_files::patches);
+        let mut patches =
+            converted.map_err(|it| opened.advise(refused(it.into()), twinlaw_files::options_for_patches))?;
+        super::serials::check(&patches, self.data.as_deref()).map_err(refused)?;
         output::warn(&patches.warnings);
         let connect = || Client::connect(self.data.as_deref().context("a short id needs --data")?);
         patches.json_lines = super::short_ids::in_patches(connect, std::mem::take(&mut patches.json_lines))?;
@@ -241,8 +272,8 @@ impl Record {
             keep: self.keep,
             ..Load::default()
         };
-        let load = load.of_file(&patches.outline, &bytes, &options);
-        drop(bytes);
+        let load = load.of_file(&patches.outline, &opened.bytes, &opened.options);
+        drop(opened);
         let Some(data) = self.data.filter(|_| !self.dry_run) else {
             load.check_keeping(&patches.outline.name)?;
             return print_dry_run(&patches);
@@ -300,7 +331,9 @@ fn needs(text: &str) -> Result<(String, Vec<String>)> {
 
 impl Plan {
     pub fn run(self) -> Result<()> {
-        let (plan, ..) = self.source.convert(Options::default(), twinlaw_files::plan)?;
+        let opened = self.source.open(Options::default())?;
+        let plan =
+            opened.read(twinlaw_files::plan).map_err(|it| opened.advise(it.into(), twinlaw_files::options_for_plan))?;
         let given = Vec::from_iter(self.fields.iter().map(|(name, text)| (&**name, &**text)));
         let steps = self.parts.iter().map(|part| plan.steps(part, &self.revision, self.rename, &given));
         let mut steps = Vec::from_iter(steps.collect::<Result<Vec<_>, _>>()?.into_iter().flatten());

@@ -106,3 +106,25 @@ fn asking_about_a_key_saves_nothing_and_leaves_it_unused() {
     assert_eq!([ask, ask, save, ask].map(is_repeated), [false, false, false, true]);
     assert_eq!(tablet.reading("P")["entries"], 1);
 }
+
+#[test]
+fn a_refusal_ends_with_the_options_to_save_and_a_load_notes_them() {
+    let site = Site::new();
+    let tablet = site.tablet("bay", &[]);
+    let sheet = "Serial,Char,Value,Foo,Bar\nP,bore,10.01,x1,y2\n";
+    site.write("a.csv", sheet);
+    let refusal = site.run("record --data bay a.csv");
+    assert_eq!(refusal.code, Some(1), "{refusal:?}");
+    let needed = refusal.stderr.split_once('\n').unwrap().1;
+    site.write("cmm.options", needed);
+    assert_eq!(site.run("record --data bay a.csv --options cmm.options").ok(), "saved 1 patch\n");
+    assert_eq!(tablet.get("/v1/originals?part=P").json()["originals"][0]["options"], "--ignore Foo --ignore Bar");
+    let load = |saved: Option<&str>| {
+        let mut body = json!({"name": "b.csv", "base64": STANDARD.encode(sheet.replace("P,", "Q,"))});
+        saved.into_iter().for_each(|saved| body["saved_options"] = saved.into());
+        tablet.call("POST", "/v1/files", body.to_string())
+    };
+    load(None).is_problem(400, "bad-input", &[needed]);
+    load(Some("--again")).is_problem(400, "bad-input", &["saved_options line 1"]);
+    assert_eq!(load(Some(needed)).json()["repeated"], false);
+}

@@ -28,6 +28,7 @@ mod refusals;
 mod releases;
 mod remarks;
 mod resaved;
+mod saved;
 mod shop;
 mod skimmed;
 mod sorting;

@@ -5,8 +5,8 @@ use crate::Tablet;
 use twinlaw_exchange::WorkList;
 use twinlaw_files::{Beside, Options};
 use twinlaw_history::entry::{Body, Entry, Patch};
-use twinlaw_replica::Result;
 use twinlaw_replica::read::extended;
+use twinlaw_replica::{Error, Result};
 
 /// CSV, QIF, DFQ or JSON Lines.
 pub struct RawFile<'a> {
@@ -21,9 +21,15 @@ impl Tablet {
     /// Converts a file and [loads](Tablet::load) it. The reader's warnings come after the tablet's.
     pub fn load_file(&self, file: &RawFile<'_>, load: &Load, now_ms: i64) -> Result<Loaded> {
         let patches = twinlaw_files::patches(file.name, file.bytes, file.options, file.beside);
-        let patches = patches.map_err(|mut error| match error.skimmed.take() {
-            Some(skimmed) => self.refuse(&error.into(), &skimmed, load.mode, now_ms),
-            None => error.into(),
+        let patches = patches.map_err(|mut error| {
+            let refusal = match error.skimmed.take() {
+                Some(skimmed) => self.refuse(&error.into(), &skimmed, load.mode, now_ms),
+                None => error.into(),
+            };
+            match twinlaw_files::options_for_patches(file.name, file.bytes, file.options, file.beside) {
+                Some(needed) => Error::new(refusal.kind(), format!("{}\n{needed}", refusal.detail())),
+                None => refusal,
+            }
         })?;
         patches
             .check_serials(|part| self.knows_or_follows(part))

@@ -37,6 +37,8 @@ struct FileBody {
     keep: bool,
     #[serde(default)]
     options: Options,
+    /// The text of a saved file of options.
+    saved_options: Option<String>,
     /// The plans that QIF results refer to, in base64 by their names.
     #[serde(default)]
     beside: BTreeMap<String, String>,
@@ -53,8 +55,13 @@ async fn file(
     let offsets = offsets.map(|all| all.split(',').map(|it| it.trim().parse()).collect::<Result<Vec<_>, _>>());
     let offsets = offsets.transpose().map_err(|cause| Problem::bad_input(format!("Twinlaw-Utc-Offset: {cause}")))?;
     let load = move |runtime: &Runtime| {
-        let FileBody { name, base64, mode, written_at_ns, keep, mut options, beside } = body.json()?;
+        let FileBody { name, base64, mode, written_at_ns, keep, mut options, saved_options, beside } = body.json()?;
         options.loading = offsets.map(|offsets| Loading::here_and_now().sent_from(&offsets));
+        if let Some(saved) = saved_options {
+            options = options
+                .with_saved("saved_options", saved.as_bytes())
+                .map_err(|it| Problem::bad_input(it.to_string()))?;
+        }
         let bytes = STANDARD_PAD_INDIFFERENT.decode(base64);
         let bytes = bytes.map_err(|cause| Problem::bad_input(format!("the body: bad base64: {cause}")))?;
         let beside = |name: &str| {
