@@ -1,7 +1,7 @@
 //! Each table's columns, for both formats.
 
 use twinlaw_history::entry::{Body, Decimal, FieldsRef, Flag, Meaning, Time, Verdict};
-use twinlaw_laws::rows::{Disposed, Finding, Measurement, Stamped};
+use twinlaw_laws::rows::{Disposed, Finding, Measurement, Released, Stamped};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -115,6 +115,22 @@ table!(DISPOSITIONS, disposition(row: Disposed<'_>) {
     "fields" Fields: row.about.fields,
     "time" Time: row.at,
     "person" Text: Some(row.by),
+    "key" Text: Some(row.key),
+    "writer" Text: row.writer,
+    "id" Id: &row.id.0,
+});
+
+table!(RELEASES, release(row: Released<'_>) {
+    "part" Text: Some(row.part),
+    "certificate" Text: row.certificate,
+    "revision" Text: Some(&row.revisions.join(", ")),
+    "in_force" Truth: row.is_in_force,
+    "status" Word: Some(row.status.name()),
+    "stamps" Text: Some(&*Vec::from_iter(row.stamps.iter().map(|(person, role)| format!("{person} as {role}"))).join("; ")).filter(|it| !it.is_empty()),
+    "fields" Fields: row.fields,
+    "time" Time: row.at,
+    "person" Text: Some(row.by),
+    "token" Text: Some(row.token),
     "key" Text: Some(row.key),
     "writer" Text: row.writer,
     "id" Id: &row.id.0,

@@ -8,7 +8,7 @@ mod csv;
 mod parquet;
 
 use arrow_array::RecordBatch;
-use columns::{Cells, DISPOSITIONS, FINDINGS, Kind, MEASUREMENTS, STAMPS};
+use columns::{Cells, DISPOSITIONS, FINDINGS, Kind, MEASUREMENTS, RELEASES, STAMPS};
 use twinlaw_history::Hash;
 use twinlaw_laws::rows::{Replayed, Selection};
 
@@ -21,6 +21,7 @@ pub enum Table {
     Measurements,
     Findings,
     Dispositions,
+    Releases,
     Stamps,
 }
 
@@ -38,6 +39,7 @@ impl Table {
             Table::Measurements => MEASUREMENTS,
             Table::Findings => FINDINGS,
             Table::Dispositions => DISPOSITIONS,
+            Table::Releases => RELEASES,
             Table::Stamps => STAMPS,
         }
     }
@@ -47,6 +49,7 @@ impl Table {
             Table::Measurements => lane.measurements(selection, |row| columns::measurement(row, cells)),
             Table::Findings => lane.findings(selection, |row| columns::finding(row, cells)),
             Table::Dispositions => lane.dispositions(selection, |row| columns::disposition(row, cells)),
+            Table::Releases => lane.releases(selection, |row| columns::release(row, cells)),
             Table::Stamps => lane.stamps(selection, |row| columns::stamp(row, cells)),
         }
     }

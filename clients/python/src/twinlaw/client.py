@@ -265,7 +265,7 @@ class Client:
 
     def table(
         self,
-        table: Literal["measurements", "findings", "dispositions", "stamps"],
+        table: Literal["measurements", "findings", "dispositions", "releases", "stamps"],
         output: Path | str,
         **options: Unpack[TableOptions],
     ) -> str:

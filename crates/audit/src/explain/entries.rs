@@ -58,7 +58,10 @@ fn step(step: &Step) -> String {
         Action::Grant(credential) => format!(" {}", stamps::grant(credential)),
         Action::Hold { reference, text } => format!(" {}: {}", reference.escape_debug(), quote(text)),
         Action::Lift { hold } => format!(" {}", hold.escape_debug()),
-        Action::Dispose { finding, verdict, .. } => format!(" of {} as {verdict}", finding.escape_debug()),
+        Action::Dispose { finding, verdict, text } => {
+            let reason = text.as_deref().map(|text| format!(": {}", quote(text))).unwrap_or_default();
+            format!(" of {} as {verdict}{reason}", finding.escape_debug())
+        }
         Action::Void { what: Voided::Gauge(gauge), text } => {
             format!(" gauge {}: {}", gauge.escape_debug(), quote(text))
         }

@@ -162,6 +162,7 @@ impl Why<'_> {
         }
         self.tell_each("Open holds", items(&reading["holds"]), by_id);
         self.tell_each("Open findings", items(&reading["open_findings"]), Self::tell_finding);
+        self.tell_closed_findings();
         let quoted = |_: &Self, name: &Value| quote(text(name));
         self.tell_each("Characteristics with a value that nothing judges", added(&reading["unjudged"]), quoted);
         let voided = reading["voided"].as_object().into_iter().flatten();
@@ -208,6 +209,24 @@ impl Why<'_> {
         self.report.list("Fields", fields.len() as u64, told);
     }
 
+    /// A scrapped finding is told apart, since no other disposition undoes a scrap.
+    fn tell_closed_findings(&mut self) {
+        let open = BTreeSet::from_iter(self.narrator.list("open_findings").iter().map(position_of));
+        let scrapped = BTreeSet::from_iter(self.narrator.list("scrapped").iter().map(text));
+        let mut closed = BTreeMap::<_, Vec<_>>::new();
+        for (effect, finding, _) in self.narrator.view.state.standing_dispositions() {
+            if !open.contains(&finding) && !scrapped.contains(&*finding.id.to_string()) {
+                closed.entry(finding).or_default().push(self.receipts[&effect]);
+            }
+        }
+        let tell = |position: &Position| self.narrator.tell(self.narrator.locate(*position));
+        let told = closed.iter().take(LISTED_MAX).map(|(finding, receipts)| {
+            Vec::from_iter([finding].into_iter().chain(receipts.iter().take(LISTED_MAX)).map(tell)).join("\n")
+        });
+        let told = Vec::from_iter(told);
+        self.report.list("Findings that a disposition has closed", closed.len() as u64, told);
+    }
+
     fn tell_doubts(&mut self, contest: &Value, entries: &[Value]) {
         let heading = match text(&contest["kind"]) {
             "copies" => "Saved twice, and only one copy saw the order. A resolve step says which came first",
@@ -251,6 +270,10 @@ impl Why<'_> {
         for disposition in items(&finding["dispositions"]) {
             let (verdict, receipt) = (text(&disposition["verdict"]), self.receipt_of(&disposition["id"]).id);
             told += &format!("\ndisposed of as {verdict} in entry {receipt:.12}, which does not close it yet");
+            if matches!(verdict, "rework" | "repair") && finding["characteristic"].is_null() {
+                told +=
+                    "\nit has no characteristic to measure, so dispose of it as rework-verified once that is checked";
+            }
         }
         told
     }

@@ -10,12 +10,12 @@ use std::io::BufReader;
 use std::path::PathBuf;
 use twinlaw_history::entry::Fields;
 
-/// Save all measurements, findings, dispositions or stamps that meet the filters, as Parquet or CSV
+/// Save all measurements, findings, dispositions, releases or stamps that meet the filters, as Parquet or CSV
 #[derive(clap::Args)]
 pub struct Table {
     #[command(flatten)]
     target: Target,
-    #[arg(value_parser = ["measurements", "findings", "dispositions", "stamps"])]
+    #[arg(value_parser = ["measurements", "findings", "dispositions", "releases", "stamps"])]
     table: String,
     /// The file to write, or - for standard output
     #[arg(long, value_name = "FILE")]

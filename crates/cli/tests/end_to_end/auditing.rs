@@ -128,3 +128,40 @@ fn the_examples_in_the_manual_print_what_it_shows() {
         assert_eq!(String::from_utf8(printed).unwrap(), shown, "{line}");
     }
 }
+
+#[test]
+fn why_and_the_table_of_releases_show_what_earlier_orders_accepted() {
+    let site = Site::new();
+    let (lyon, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    let release =
+        |certificate| json!({"kind": "release", "part": "P", "certificate": certificate, "fields": {"customer": "X"}});
+    let scratch = json!({"kind": "flag", "part": "Q", "code": "scratch", "text": "on the flange"});
+    let ids = tablet.record(&[measure("P", "bore", "10.2"), scratch])["ids"].take();
+    tablet.sync(&lyon).json();
+    lyon.accept("plan", revise("P"));
+    lyon.call("POST", "/v1/orders", crate::harness::order("early", release("CoC-0"))).json();
+    lyon.accept(
+        "mrb-7",
+        json!({"kind": "dispose", "part": "P", "finding": ids[0], "verdict": "use-as-is", "text": "stress agrees"}),
+    );
+    lyon.accept("first", release("CoC-1"));
+    lyon.accept("again", revise("P"));
+    lyon.accept("second", release("CoC-2"));
+    let why = site.run("why --data lyon P").ok();
+    let closed = why.split("Findings that a disposition has closed (1):").nth(1).unwrap().split("\n\n").next().unwrap();
+    assert!(
+        ["bore = 10.2", "\"mrb-7\"", "use-as-is", "stress agrees", "by quality"].iter().all(|it| closed.contains(it)),
+        "{why}"
+    );
+    lyon.accept("mrb-8", json!({"kind": "dispose", "part": "Q", "finding": ids[1], "verdict": "rework"}));
+    let why = site.run("why --data lyon Q").ok();
+    assert!(why.contains("rework-verified") && !why.contains("has closed"), "{why}");
+
+    lyon.accept("late", hold("P", "H-1"));
+    let table = site.run("table releases --data lyon --output - --field customer=X").ok();
+    let rows = Vec::from_iter(table.lines().skip(1).map(|row| Vec::from_iter(row.split(',').take(6)).join(",")));
+    assert_eq!(rows, ["P,CoC-1,A,false,escape,", "P,CoC-2,A,true,escape,"], "{table}");
+    assert_eq!(site.run("table releases --data lyon --output - --until 2020-01-01").ok().lines().count(), 1);
+    site.run("table releases --data lyon --output releases.parquet").ok();
+    site.run("table releases --data lyon --output - --gauge G").fails(&["no gauge"]);
+}

@@ -168,6 +168,8 @@ fn a_release_needs_fresh_stamps_from_two_people_and_an_auditor_sees_whose() {
     let table = shop.site.run("table stamps --data lyon --output -").ok();
     assert!(table.contains("P,release,inspector,ana,") && table.lines().count() == 4, "{table}");
     shop.site.run("table stamps --data lyon --output stamps.parquet").ok();
+    let table = shop.site.run("table releases --data lyon --output -").ok();
+    assert!(table.contains("ana as inspector; bo as engineer"), "{table}");
     shop.site.run("verify --data lyon").ok();
     assert_eq!(shop.site.run("parts --data lyon --json").json()["parts"].as_array().unwrap().len(), 2);
 

@@ -78,6 +78,8 @@ pub(super) struct Requirement {
     pub lower: Option<String>,
     pub upper: Option<String>,
     pub unit: Option<String>,
+    #[serde(default)]
+    pub fields: BTreeMap<String, String>,
 }
 
 /// Of a characteristic's counting measurements. `id`, `value`, `verdict` and `unit` are the last one's.
@@ -92,6 +94,8 @@ pub(super) struct Summary {
     pub max: Option<String>,
     #[serde(default)]
     pub incomplete: bool,
+    #[serde(default)]
+    pub fields: BTreeMap<String, String>,
 }
 
 /// A line of a trail, or an open finding.

@@ -11,6 +11,7 @@ use csv::{QuoteStyle, Terminator, WriterBuilder};
 use json::{Counting, Entry, Reading, Requirement, Summary, Trail};
 
 use crate::Error;
+use crate::kept::Fields;
 use crate::number::{self, Decimal};
 
 /// Fields 5 to 12 of the form, then what the table is of.
@@ -35,6 +36,34 @@ struct Row<'a> {
     requirements: Vec<(&'a str, &'a Requirement)>,
     summary: Option<&'a Summary>,
     findings: Vec<&'a str>,
+}
+
+impl Row<'_> {
+    /// What the plan's line says, or else the last value.
+    fn stated(&self, find: fn(&Fields) -> Option<String>) -> String {
+        let mut planned = Vec::from_iter(self.requirements.iter().filter_map(|(_, line)| find(&line.fields)));
+        planned.dedup();
+        let measured = || self.summary.and_then(|summary| find(&summary.fields)).unwrap_or_default();
+        if planned.is_empty() { measured() } else { planned.join(" or ") }
+    }
+}
+
+/// The text of the first of these fields. A name may have the form's number before it, and `_` between its words.
+fn field<'a>(fields: &'a Fields, names: &[&str]) -> Option<&'a str> {
+    let bare =
+        |name: &str| name.trim_start_matches(|c: char| !c.is_alphabetic()).replace(['_', ' '], "").to_lowercase();
+    names.iter().find_map(|name| fields.iter().find(|(own, _)| bare(own) == *name)).map(|(_, text)| &**text)
+}
+
+fn location(fields: &Fields) -> Option<String> {
+    let sheet = field(fields, &["sheet"]).map(|sheet| format!("sheet {sheet}"));
+    let place = field(fields, &["referencelocation", "reflocation", "location", "drawingzone", "zone"]);
+    Some(joined([sheet.as_deref(), place], ", ")).filter(|it| !it.is_empty())
+}
+
+fn designator(fields: &Fields) -> Option<String> {
+    let names = ["characteristicdesignator", "designator", "classification", "criticality", "class"];
+    field(fields, &names).map(str::to_owned)
 }
 
 /// What a deep reading adds to a part's own.
@@ -182,8 +211,8 @@ fn cells(
     let mut gauges = HashSet::new();
     Ok([
         cell::text(name.unwrap_or_default()),
-        String::new(),
-        String::new(),
+        cell::text(&row.stated(location)),
+        cell::text(&row.stated(designator)),
         cell::text(&requirement),
         by_unit
             .or_else(|| summary.map(|it| results(it, has_failed, current.as_deref().map(extremes))))

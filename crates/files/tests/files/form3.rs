@@ -389,3 +389,19 @@ fn a_node_that_is_silent_on_dispositions_gives_no_form() {
     let error = twinlaw_files::form3(&part.reading(), &part.trail(), &values.to_string(), None).unwrap_err();
     assert!(error.to_string().contains("dispositions"), "{error}");
 }
+
+#[test]
+fn a_location_and_a_designator_come_from_the_plan_or_else_from_the_last_value() {
+    for (headings, cells, shown) in [
+        ("Reference Location,Characteristic Designator", "B4,Key", "B4|Key"),
+        ("6. Reference Location,7. Characteristic Designator", "B4,Key", "B4|Key"),
+        ("Sheet,Zone,Classification", "2,B4,Major", "sheet 2, B4|Major"),
+    ] {
+        let text = format!("char,lower,upper,{headings}\nC2,7.9,8.1,{cells}\n");
+        let plan = twinlaw_files::plan("plan.csv", text.as_bytes(), &Options::default(), &alone).unwrap();
+        let mut part = Part::default();
+        assert!(part.order(vec![json!({"kind": "revise", "revision": "B", "characteristics": plan.characteristics})]));
+        part.record("char,value,zone\nC2,8.0,F9\nC3,1.0,D1\n");
+        assert_eq!(part.table(&[0, 1, 2]), [format!("C2|{shown}"), "C3|D1|".to_owned()]);
+    }
+}

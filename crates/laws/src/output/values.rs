@@ -2,9 +2,21 @@
 
 use super::json::{Json, fields, list};
 use crate::State;
-use crate::state::ascending;
+use twinlaw_history::entry::Disposition;
+use twinlaw_history::{EffectId, Position};
 
 impl State {
+    /// Each disposition that stands, with its finding and its verdict. They ascend by their ids, and then by their findings' ids.
+    pub fn standing_dispositions(&self) -> Vec<(EffectId, Position, Disposition)> {
+        let (evidence, mut standing) = (&**self.evidence, Vec::new());
+        for (finding, register) in self.decisions.dispositions.iter() {
+            let Some(position) = evidence.subject(finding).map(|subject| evidence.origin(subject).0) else { continue };
+            standing.extend(register.groups().flatten().map(|(id, verdict)| (id, position, *verdict)));
+        }
+        standing.sort_unstable_by_key(|(id, finding, _)| (*id, finding.id));
+        standing
+    }
+
     /// Each measurement that counts, by round and position, with its value after any correction, and whether it states another
     /// field than a plan in force demands. With them come the dispositions that stand, if there are any. As JSON.
     pub fn counting_values(&self) -> Vec<u8> {
@@ -20,12 +32,8 @@ impl State {
             }
         });
         let mut out = Vec::new();
-        let registers = self.decisions.dispositions.iter().filter(|(finding, _)| evidence.subject(finding).is_some());
-        let standing = registers.flat_map(|(finding, register)| {
-            register.groups().flatten().map(|(id, verdict)| (id, *finding, verdict.name()))
-        });
-        let standing = ascending(standing)
-            .map(|(id, finding, verdict)| fields! { "finding": finding, "id": id, "verdict": verdict });
+        let standing = (self.standing_dispositions().into_iter())
+            .map(|(id, finding, verdict)| fields! { "finding": finding.id, "id": id, "verdict": verdict.name() });
         Json::Object(fields! { "dispositions": list(standing), "values": list(shown) }).write(&mut out);
         out
     }

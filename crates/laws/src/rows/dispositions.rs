@@ -29,9 +29,7 @@ impl Replayed<'_> {
         }
         let (state, mut given) = (&*self.state.sifted(), BTreeSet::new());
         let Some(mesh) = Mesh::new(selection, state) else { return };
-        let mut runs = Vec::from_iter(self.lane.runs().iter().map(|held| &held.run).filter(|run| run.is_order()));
-        runs.sort_unstable_by_key(|run| run.last());
-        for run in runs {
+        for run in self.orders() {
             let Some((order, receipt)) = order_of(run).filter(|(_, receipt)| receipt.rejection.is_none()) else {
                 continue;
             };

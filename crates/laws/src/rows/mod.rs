@@ -1,19 +1,21 @@
-//! A lane's measurements, findings, dispositions and stamps as rows, each with what the laws make of it.
+//! A lane's measurements, findings, dispositions, releases and stamps as rows, each with what the laws make of it.
 
 mod dispositions;
 mod findings;
 mod measurements;
+mod releases;
 mod stamps;
 
 pub use dispositions::Disposed;
 pub use findings::{About, Finding};
 pub use measurements::Measurement;
+pub use releases::Released;
 pub use stamps::Stamped;
 
 use crate::State;
 use crate::state::{Examiner, Subject};
 use twinlaw_history::entry::{Decimal, Fields, FieldsRef, Time, is_same_gauge};
-use twinlaw_history::{Lane, LaneRun, WriterId};
+use twinlaw_history::{Lane, LaneRun, Run, WriterId};
 
 /// A lane with the state that its runs give in their order.
 pub struct Replayed<'a> {
@@ -63,6 +65,13 @@ impl<'a> Replayed<'a> {
         state.reserve(lane.runs());
         lane.runs().iter().try_for_each(|held| fold(&mut state, held))?;
         Ok(Replayed { part, lane, state, name_of })
+    }
+
+    /// By position.
+    fn orders(&self) -> Vec<&Run> {
+        let mut runs = Vec::from_iter(self.lane.runs().iter().map(|held| &*held.run).filter(|run| run.is_order()));
+        runs.sort_unstable_by_key(|run| run.last());
+        runs
     }
 }
 

@@ -61,8 +61,11 @@ pub(super) fn time(name: &str, text: Option<String>) -> Answer<Option<Time>> {
 async fn table(api: Api, version: Version, asked: Asked, fields: Fields) -> Answer<Response> {
     let Asked { table, format, prefix, characteristic, gauge, since, until, open, frontier, .. } = asked;
     let (format, prefix, open) = (format.unwrap_or_default(), prefix.unwrap_or_default(), open.unwrap_or_default());
-    if open && matches!(table, Table::Measurements | Table::Stamps) {
+    if open && matches!(table, Table::Measurements | Table::Releases | Table::Stamps) {
         return Err(Problem::bad_input("open is for findings and dispositions"));
+    }
+    if table == Table::Releases && (characteristic.is_some() || gauge.is_some()) {
+        return Err(Problem::bad_input("a release has no characteristic and no gauge"));
     }
     if format == Format::Csv && version < Version::HTTP_11 {
         return Err(Problem::bad_input("CSV that broke off would look whole over HTTP/1.0: use HTTP/1.1, or Parquet"));
