@@ -66,6 +66,12 @@ pub fn uncompressed(suffix: &[u8]) -> Vec<u8> {
 pub fn explain(dossier: &Dossier) -> Vec<u8> {
     let (view, latest) = (dossier.as_exported(), dossier.view(&dossier.claim().part, None).unwrap());
     let _ = (view.summary(), view.why(), view.components(), latest.difference_from(&view), dossier.compare(dossier));
+    let signed = twinlaw_history::entry::Time::saturating_from_unix_ms(dossier.claim().at_ms);
+    let _ = (
+        dossier.known_at(&dossier.claim().part, signed).unwrap().report(),
+        dossier.confirm(&[], 1),
+        view.check_original(b""),
+    );
     crate::text::check_output(&view.reading(), &view.trail().flatten().collect::<Vec<_>>());
     view.reading()
 }
@@ -95,7 +101,14 @@ pub fn open(input: &[u8]) -> Option<()> {
 pub fn seeds() -> Vec<Vec<u8>> {
     let seeds = |node: &twinlaw_runtime::Replica| {
         let file = node
-            .export(&ExportRequest { part: "P".into(), at: At::Latest, photos: true, as_held: false, now_ms: NOW_MS })
+            .export(&ExportRequest {
+                part: "P".into(),
+                at: At::Latest,
+                photos: true,
+                as_held: false,
+                known_at: None,
+                now_ms: NOW_MS,
+            })
             .unwrap();
         let Claim { at_ms, part, basis, lanes, .. } = Dossier::open(file.clone().into(), None).unwrap().claim().clone();
         let mut rest = Bytes::copy_from_slice(&file["twinlaw export 1\n".len()..]);

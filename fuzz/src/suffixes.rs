@@ -115,7 +115,14 @@ pub fn history(input: &[u8]) -> Option<()> {
 fn check_export(node: &Arc<Replica>, part: &str, reading: &[u8]) {
     node.deep_reading(part, &At::Latest).unwrap();
     crate::text::check_part(node, part);
-    let request = ExportRequest { part: part.into(), at: At::Latest, photos: true, as_held: true, now_ms: NOW_MS };
+    let request = ExportRequest {
+        part: part.into(),
+        at: At::Latest,
+        photos: true,
+        as_held: true,
+        known_at: None,
+        now_ms: NOW_MS,
+    };
     match Dossier::open(node.export(&request).unwrap().into(), Some(ROOT.fleet())) {
         Ok(dossier) => assert!(crate::exports::explain(&dossier) == reading, "an export reads differently"),
         Err(Fault::FalseReceipt { .. }) => {}

@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -167,6 +168,23 @@ def test_local_times_need_their_offset_if_the_tablet_is_in_another_zone(site: Pa
                 assert tablet.load(sheet, utc_offset="+09:15")["ids"]
         finally:
             time.tzset()
+
+
+def test_a_part_is_read_and_exported_as_plants_knew_it(site: Path) -> None:
+    with node(site, "plant") as plant, node(site, "tablet") as tablet:
+        plant.order([{"kind": "revise", "part": "D", "revision": "A", "characteristics": []}], key="d", by="ana")
+        then = plant.trail("D")[-1]["at"]
+        while datetime.now(UTC) <= datetime.fromisoformat(then) + timedelta(milliseconds=1):
+            time.sleep(0.001)
+        plant.order([{"kind": "hold", "part": "D", "ref": "H", "text": "later"}], key="e", by="ana")
+        assert [plant.reading("D", known_at=at)["status"] for at in (then, None)] == ["in-work", "held"]
+        plant.export("D", site / "d.export", known_at=then)
+        assert json.loads(twinlaw(site, "replay d.export"))["status"] == "in-work"
+        tablet.follow("D")
+        tablet.sync(json.loads((site / "plant/node.json").read_text())["listen"])
+        tablet.record([{"kind": "note", "part": "D", "text": "unsent"}])
+        with pytest.warns(UserWarning, match="1 entries .* undated"):
+            tablet.reading("D", known_at=datetime.now(UTC).isoformat())
 
 
 def test_a_recall_is_listed_until_and_after_its_end(site: Path) -> None:

@@ -47,12 +47,16 @@ impl Revocation {
 
     /// `seal` is that of the run's own proof.
     pub fn doubt(&self, run: &Run, seal: Option<Tip>) -> Option<Doubt> {
-        match (seal, self.seals.last()) {
+        match seal {
             _ if self.runs.contains(&run.last().id) => None,
-            (Some(seal), Some(last)) if seal.number < last.number || self.seals.contains(&seal) => None,
-            (None, Some(_)) => Some(Doubt::Unproven),
+            Some(seal) if self.trusts(seal) => None,
+            None if !self.seals.is_empty() => Some(Doubt::Unproven),
             _ => Some(Doubt::Later),
         }
+    }
+
+    fn trusts(&self, seal: Tip) -> bool {
+        self.seals.last().is_some_and(|last| seal.number < last.number) || self.seals.contains(&seal)
     }
 }
 
@@ -95,6 +99,15 @@ impl Contents {
 
     pub fn writer(&self, writer: WriterId, place: impl FnOnce() -> Place) -> Result<&Enrolment, Fault> {
         self.writers.get(&writer).ok_or_else(|| Fault::NoEnrolment { place: place(), writer })
+    }
+
+    pub fn trusts(&self, seal: &Seal) -> bool {
+        self.revoked.get(&seal.writer).into_iter().flatten().all(|decree| decree.trusts(seal.tip()))
+    }
+
+    /// `seal` is that of the run's own proof.
+    pub fn trusts_run(&self, run: &Run, seal: Option<Tip>) -> bool {
+        self.revoked.get(&run.writer()).into_iter().flatten().all(|decree| decree.doubt(run, seal).is_none())
     }
 
     fn sealer_of(&self, pack: &Pack) -> Result<Option<Enrolment>, Refusal> {

@@ -13,6 +13,8 @@ pub(crate) struct ProvenLane {
     pub lane: Arc<Lane>,
     /// The seal in each run's proof. A run that is vouched for has none.
     pub seals: Vec<Option<Tip>>,
+    /// For each run, whether that seal says that more follows.
+    pub has_more: Vec<bool>,
     /// Of the whole lane, once something has asked for it.
     pub state: OnceLock<State>,
 }
@@ -45,7 +47,8 @@ pub(crate) fn prove(
             return Err(Fault::OtherHeads { part: part.clone() });
         }
         let seals = runs.iter().map(|carried| carried.proof.as_ref().map(|proof| proof.seal.tip())).collect();
-        lanes.insert(part.clone(), ProvenLane { lane: Arc::new(lane), seals, state: OnceLock::new() });
+        let has_more = runs.iter().map(|carried| carried.proof.as_ref().is_some_and(|proof| proof.seal.more)).collect();
+        lanes.insert(part.clone(), ProvenLane { lane: Arc::new(lane), seals, has_more, state: OnceLock::new() });
     }
     check_carried(&claim.part, &lanes[&claim.part].lane, &claim.basis)?;
     Ok(lanes)

@@ -4,6 +4,7 @@
 //! its lanes at a basis. `spec/format.md` gives the file's layout and rules.
 
 mod contents;
+mod dating;
 mod dossier;
 mod explain;
 mod fault;
@@ -14,8 +15,9 @@ mod sighting;
 mod view;
 
 pub use contents::check_size;
+pub use dating::{Dating, KnownAt};
 pub use dossier::{Dossier, Unchecked};
-pub use explain::{Comparison, Incomparable};
+pub use explain::{Comparison, Confirmation, Incomparable};
 pub use fault::{Fault, Place};
 pub use file::{Claim, claim_of, suffix_of, write_export};
 pub use sighting::Sighting;

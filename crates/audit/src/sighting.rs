@@ -4,7 +4,7 @@ use crate::contents::Contents;
 use crate::lanes::ProvenLane;
 use crate::{Fault, Place};
 use std::collections::BTreeMap;
-use twinlaw_history::{Invalid, Proof, ProofChecker, Seal, SealId, Witness, WriterId, cbor_struct};
+use twinlaw_history::{Invalid, Proof, ProofChecker, Role, Seal, SealId, Witness, WriterId, cbor_struct};
 
 /// A witness that travels without its pack.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -25,9 +25,20 @@ pub(crate) struct Witnessed {
     pub by: WriterId,
 }
 
+/// One sighting, for one of the seals that it covers.
+#[derive(Debug, Clone, Copy)]
+struct Cover {
+    witnessed: Witnessed,
+    /// Its witness is a plant that was trusted when it sealed this.
+    counts: bool,
+    is_of_the_tip: bool,
+    /// Each seal between the covered one and the witnessed tip says that more follows.
+    is_unbroken: bool,
+}
+
 /// The witnesses of each seal that sightings cover.
 #[derive(Debug, Default)]
-pub(crate) struct Sightings(BTreeMap<SealId, Vec<Witnessed>>);
+pub(crate) struct Sightings(BTreeMap<SealId, Vec<Cover>>);
 
 impl Sightings {
     pub fn check(sightings: &[Sighting], contents: &Contents, checker: &mut ProofChecker) -> Result<Self, Fault> {
@@ -48,11 +59,26 @@ impl Sightings {
                 checker.check_seal(link, contents.writer(*writer, place)?).map_err(|reason| place().invalid(reason))?;
                 next = link.previous;
             }
-            for seal in links.iter().filter_map(|link| link.previous).chain([tip.id]) {
-                covered.entry(seal).or_default().push(witnessed);
+            let counts = by.role() == Role::Plant && contents.trusts(&proof.seal);
+            let mut cover = Cover { witnessed, counts, is_of_the_tip: true, is_unbroken: true };
+            covered.entry(tip.id).or_default().push(cover);
+            for link in links {
+                (cover.is_unbroken, cover.is_of_the_tip) =
+                    (cover.is_unbroken && (cover.is_of_the_tip || link.more), false);
+                link.previous.into_iter().for_each(|seal| covered.entry(seal).or_default().push(cover));
             }
         }
         Ok(Sightings(covered))
+    }
+
+    fn of_run(&self, lane: &ProvenLane, run: usize) -> impl Iterator<Item = &Cover> {
+        lane.seals[run].and_then(|seal| self.0.get(&seal.id)).into_iter().flatten()
+    }
+
+    /// The time of each trusted plant's sighting of a run, and whether that names the end of the run's own suffix.
+    pub fn dates(&self, lane: &ProvenLane, run: usize) -> impl Iterator<Item = (i64, bool)> {
+        let is_prompt = move |cover: &Cover| cover.is_of_the_tip || (cover.is_unbroken && lane.has_more[run]);
+        self.of_run(lane, run).filter(|cover| cover.counts).map(move |cover| (cover.witnessed.at_ms, is_prompt(cover)))
     }
 
     /// For each run of a lane, the earliest claim among the nodes that `counts`.
@@ -60,7 +86,7 @@ impl Sightings {
         let runs = lane.lane.runs();
         let mut first = vec![None::<Witnessed>; runs.len()];
         for (index, held) in runs.iter().enumerate().rev() {
-            let direct = lane.seals[index].and_then(|seal| self.0.get(&seal.id)).into_iter().flatten().copied();
+            let direct = self.of_run(lane, index).map(|cover| cover.witnessed);
             first[index] = direct.filter(|witnessed| counts(witnessed.by)).chain(first[index]).min();
             let Some(witnessed) = first[index] else { continue };
             for parent in held.parents.iter().filter(|parent| parent.count == runs[parent.run].run.count()) {

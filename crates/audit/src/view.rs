@@ -2,6 +2,7 @@ use crate::Dossier;
 use crate::lanes::ProvenLane;
 use std::convert::Infallible;
 use std::sync::Arc;
+use twinlaw_history::entry::Time;
 use twinlaw_history::{Basis, Lane, PlanId, Position};
 use twinlaw_laws::{Archive, Deep, Laws, State, Status};
 
@@ -14,6 +15,8 @@ pub struct View<'a> {
     /// What is under the basis.
     pub(crate) lane: Arc<Lane>,
     pub(crate) state: State,
+    /// Its components are read as plants knew them then.
+    pub(crate) known_at: Option<Time>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -39,7 +42,7 @@ impl Dossier {
             }
             None => (self.whole_state(whole), whole.lane.clone()),
         };
-        Ok(View { dossier: self, part, whole, state, lane })
+        Ok(View { dossier: self, part, whole, state, lane, known_at: None })
     }
 
     pub(crate) fn whole_state(&self, whole: &ProvenLane) -> State {
@@ -58,14 +61,19 @@ impl View<'_> {
         self.state.status()
     }
 
-    /// Its components at any depth, as the exporter held them, worst first. Those not in the file have no status.
+    /// Its components at any depth, as the exporter held them or as they were known, worst first. Those not in the file have no status.
     pub fn components(&self) -> Vec<(Option<Status>, String)> {
         self.deep(self.state.laws()).worst_first(self.part)
     }
 
     pub(crate) fn deep(&self, laws: Laws) -> Deep {
         let lookup = |part: &str| {
-            let other = || self.dossier.lanes.get(part).map(|whole| self.dossier.whole_state(whole));
+            let other = || {
+                let whole = self.dossier.lanes.get(part)?;
+                let Some(at) = self.known_at else { return Some(self.dossier.whole_state(whole)) };
+                let basis = Some(self.dossier.date(whole, at).basis).filter(|it| !it.positions().is_empty())?;
+                Some(self.dossier.view(part, Some(&basis)).ok()?.state)
+            };
             let state = if part == self.part { Some(self.state.clone()) } else { other() };
             Ok::<_, Infallible>(state.map(|state| state.under(laws)))
         };

@@ -74,6 +74,12 @@ export const parts = (signal, search, from, limit) =>
 /** @type {(signal: AbortSignal, search: Search) => Promise<Counts>} Of every status. */
 export const counts = (signal, search) => json(`counts?${query({ ...filters(search), status: "" })}`, signal);
 
+/** @type {(deep: Deep, assembly: string) => Component[]} */
+const insideOf = ({ parts }, assembly) =>
+  Object.entries(parts)
+    .filter(([part]) => part !== assembly)
+    .map(([part, held]) => ({ part, status: held?.status ?? null, open_finding: held?.open_finding }));
+
 /**
  * A part's reading, with the status of each component at any depth. That is null where it is not known here.
  * @type {(signal: AbortSignal, part: string, basis?: string) => Promise<Reading>}
@@ -94,12 +100,7 @@ export async function reading(signal, part, basis) {
     return null;
   });
   if (!deep) return { ...own, inside: own.components.map((part) => ({ part, status: null })) };
-  const all = Object.entries(deep.parts).map(([part, held]) => ({
-    part,
-    status: held?.status ?? null,
-    open_finding: held?.open_finding,
-  }));
-  const inside = all.filter((it) => it.part !== part);
+  const inside = insideOf(deep, part);
   const direct = deep.reading.components;
   return {
     ...deep.reading,
@@ -107,6 +108,15 @@ export async function reading(signal, part, basis) {
     cycle: deep.cycle,
     inside: basis ? inside : await marked(signal, inside, direct),
   };
+}
+
+/** @type {(signal: AbortSignal, part: string, known_at: string) => Promise<Reading>} */
+export async function knownAt(signal, part, known_at) {
+  const response = await call("reading", signal, { part, known_at, deep: true });
+  const [later, undated] = ["Learnt-Later", "Undated"].map((name) => Number(response.headers.get(`Twinlaw-${name}`)));
+  /** @type {Deep} */
+  const deep = await response.json();
+  return { ...deep.reading, cycle: deep.cycle, inside: insideOf(deep, part), known_at, later, undated };
 }
 
 /**
@@ -162,8 +172,8 @@ export async function entries(signal, part, last, from, limit) {
 }
 
 /** @type {(signal: AbortSignal, of: Reading, photos: boolean) => Promise<Blob>} */
-export const exportOf = async (signal, { part, basis }, photos) =>
-  (await call("export", signal, { part, basis, photos })).blob();
+export const exportOf = async (signal, { part, basis, known_at }, photos) =>
+  (await call("export", signal, known_at ? { part, known_at, photos } : { part, basis, photos })).blob();
 
 /** @type {(signal: AbortSignal, id: string) => Promise<Blob>} */
 export const photo = async (signal, id) => (await call(`photo?id=${id}`, signal)).blob();

@@ -256,7 +256,7 @@ export function componentsCard(reading, isPast, staleness) {
   ];
   const shape = {
     title: "Components",
-    columns: ["Part", isPast ? "Status at the last install or release" : "Status"],
+    columns: ["Part", isPast ? `Status ${reading.known_at ? "then" : "at the last install or release"}` : "Status"],
     size: 15,
     cells,
   };

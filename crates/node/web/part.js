@@ -16,6 +16,7 @@ import {
 } from "./facts.js";
 import { groundsCard } from "./grounds.js";
 import { historyCard } from "./history.js";
+import { dateBox, knownCard } from "./known.js";
 import { measurementsCard } from "./measurements.js";
 import { fileOf, originalsCard } from "./originals.js";
 import { partLink, place, position } from "./place.js";
@@ -102,6 +103,7 @@ function heading(reading, page) {
     el("div", "actions", save, el("label", "quiet", photos, "with photos")),
     el("p", "", joined(" ", open && `It has ${open}.`, !reading.stale && meaning(reading), otherComponents(reading))),
     identity(reading),
+    dateBox(part),
   );
 }
 
@@ -155,19 +157,22 @@ export function partPage(main, part, page) {
       throw error;
     });
     showHistory(now, entry);
+    const known = entry ? null : place().known;
+    const isPast = entry !== null || known !== null;
     const [then, entries] = entry
       ? await Promise.all([api.reading(signal, part, api.basisOf(entry)), entryAt(signal, part, entry)])
-      : [now, null];
+      : [known === null ? now : await api.knownAt(signal, part, known), null];
     const reading = { ...then, stale: now.stale };
     // A file's note follows its values, so only the latest history has the file of a past entry.
-    const [needs, loads] = await Promise.all([api.needs(signal, reading, entry !== null), api.originals(signal, now)]);
+    const [needs, loads] = await Promise.all([api.needs(signal, reading, isPast), api.originals(signal, now)]);
     const file = fileOf(loads, page);
     if (state.getBoundingClientRect().top < 0) scrollTo({ top: 0 });
     latest = now;
     fill(news);
-    const [components, isBad] = [componentsCard(reading, entry !== null, staleness), badComponents(reading).length > 0];
+    const [components, isBad] = [componentsCard(reading, isPast, staleness), badComponents(reading).length > 0];
     return [
       entries && pastCard(now, entries, file, page),
+      known !== null && knownCard(reading, standing(now)),
       entries && stepsCard(entries, part),
       heading(reading, page),
       isBad && components,
@@ -175,7 +180,7 @@ export function partPage(main, part, page) {
       groundsCard(reading),
       ...stampCards(reading, needs),
       measurementsCard(reading, file),
-      !entry && originalsCard(loads, page),
+      !isPast && originalsCard(loads, page),
       fieldsCard(reading),
       !isBad && components,
     ];
@@ -196,7 +201,7 @@ export function partPage(main, part, page) {
     if (!shown) return;
     const now = await readLatest(signal);
     if (shown !== latest) return;
-    const onclick = () => (place().at === null ? show(null) : location.assign(partLink(part)));
+    const onclick = () => ((place().at ?? place().known) === null ? show(null) : location.assign(partLink(part)));
     const button = el("button", { onclick }, "Show the latest");
     const words = "This page is out of date: the part has changed, and is now ";
     const notice = el(

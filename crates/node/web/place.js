@@ -15,7 +15,13 @@ export function place() {
   const fields = new URLSearchParams(location.hash.slice(1));
   const text = (/** @type {string} */ name) => fields.get(name) ?? "";
   const find = { prefix: text("find"), status: text("status"), field: text("field") };
-  return { fleet: fields.has("fleet"), find, part: fields.get("part"), at: fields.get("at") };
+  return {
+    fleet: fields.has("fleet"),
+    find,
+    part: fields.get("part"),
+    at: fields.get("at"),
+    known: fields.get("known"),
+  };
 }
 
 /**

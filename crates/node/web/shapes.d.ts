@@ -82,6 +82,10 @@ export type Original = {
 };
 
 export type Reading = {
+  /** These three are there if it is as plants knew it at a time. */
+  known_at?: string;
+  later?: number;
+  undated?: number;
   part: string;
   basis: string;
   entries: number;

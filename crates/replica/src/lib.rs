@@ -24,7 +24,7 @@ pub mod replica;
 mod yielding;
 
 pub use error::{Code, Error, Result};
-pub use export::ExportRequest;
+pub use export::{ExportRequest, KnownAt};
 pub use machine::{Chores, Machine, Output, Readable, Reply};
 pub use overlay::{InRole, JournalCopy, Latest, Offline, Overlay, Shared, Unsealed, UnsealedRuns};
 pub use read::{At, ChangesPage, FindingMarks, FrontierFile, PartStatus, Showing, Signer, Trail, WriterStatus};

@@ -134,7 +134,14 @@ fn main() {
             continue;
         }
         let Site { plant, disk, .. } = Site::play(tablets, rounds, each);
-        let request = ExportRequest { part: PART.into(), at: At::Latest, photos: false, as_held: false, now_ms: 0 };
+        let request = ExportRequest {
+            part: PART.into(),
+            at: At::Latest,
+            photos: false,
+            as_held: false,
+            known_at: None,
+            now_ms: 0,
+        };
         let (file, export_ms) = timed(|| plant.export(&request).unwrap());
         std::fs::write(format!("{folder}/{name}.export"), &file).unwrap();
         let size_bytes = file.len();

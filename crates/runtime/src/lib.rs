@@ -31,7 +31,7 @@ pub use twinlaw_ordered::{
 };
 pub use twinlaw_replica::{
     Admission, At, BackedUp, ChangesPage, Code, Component, Count, Counts, Error, Excerpt, ExportRequest, Filter,
-    FindingMarks, FrontierFile, InRole, IncomingLanes, LaneAnswer, Listed, Options, PartStatus, PartsPage, Readable,
-    Replica, Reply, Result, Sealed, Showing, Signer, Slice, Survey, Surveyed, Trail, Upkeep, Use, Uses, Verification,
-    VerifyProgress, WriterStatus, unused_revocation,
+    FindingMarks, FrontierFile, InRole, IncomingLanes, KnownAt, LaneAnswer, Listed, Options, PartStatus, PartsPage,
+    Readable, Replica, Reply, Result, Sealed, Showing, Signer, Slice, Survey, Surveyed, Trail, Upkeep, Use, Uses,
+    Verification, VerifyProgress, WriterStatus, unused_revocation,
 };

@@ -195,15 +195,27 @@ class Client:
     def sync(self, peer: str | None = None) -> Synced:
         return cast(Synced, self._json("POST", "/v1/sync", _given(peer=peer), Repeat.HERE))
 
-    def reading(self, part: str, *, basis: str | None = None, wait_ms: int = 0, laws: int | None = None) -> Reading:
-        """It warns if the part is stale at this tablet, or is owed a void or a hold that makes it worse."""
-        asked = _given(part=part, basis=basis, wait_ms=wait_ms, laws=laws)
+    def reading(
+        self,
+        part: str,
+        *,
+        basis: str | None = None,
+        wait_ms: int = 0,
+        laws: int | None = None,
+        known_at: str | None = None,
+    ) -> Reading:
+        """It warns if the part is stale at this tablet, or is owed a void or a hold that makes it worse.
+
+        With `known_at`, in RFC 3339, it shows what plants knew then, and warns if some entries have no date.
+        """
+        asked = _given(part=part, basis=basis, wait_ms=wait_ms, laws=laws, known_at=known_at)
         reply = self._failover.run(Repeat.ANYWHERE, lambda node: node.call("POST", "/v1/reading", _encoded(asked)))
         if reply.headers["Twinlaw-Recalled"]:
             cause = f"a recall covers part {part!r}, or the part rests on a file's value that may be a struck one again"
             warnings.warn(f"{cause}, and its reading does not show that yet", stacklevel=2)
         if reply.headers["Twinlaw-Stale"]:
             warnings.warn(f"part {part!r} is stale at this tablet: follow it, and sync with a plant", stacklevel=2)
+        _warn_if_undated(part, reply.headers)
         return cast(Reading, json.loads(reply.body))
 
     def trail(self, part: str, *, basis: str | None = None) -> list[dict[str, Any]]:
@@ -283,13 +295,15 @@ class Client:
         frontier: Mapping[str, Any] | None = None,
         photos: bool = False,
         as_held: bool = False,
+        known_at: str | None = None,
     ) -> None:
         """Saves a part's history for an auditor, whole or not at all. `twinlaw replay` checks the file.
 
         `as_held` does without any void or hold that the part is owed, so the file may read better than the part is.
+        With `known_at`, the file reads as `reading` does for that time.
         """
         asked = _given(part=part, basis=basis, frontier=frontier, photos=photos, as_held=as_held or None)
-        self._save("/v1/export", asked, Path(output))
+        _warn_if_undated(part, self._save("/v1/export", asked | _given(known_at=known_at), Path(output)))
 
     def needs(self, part: str) -> list[Need]:
         """How each stamp that the part's release needs stands. It is empty if no stamp is required."""
@@ -398,6 +412,12 @@ class Client:
             headers = self._failover.run(Repeat.ANYWHERE, fetch)
             draft.replace(path)
         return headers
+
+
+def _warn_if_undated(part: str, headers: Message) -> None:
+    if count := int(headers["Twinlaw-Undated"] or 0):
+        cause = f"{count} entries of part {part!r} or its components are undated"
+        warnings.warn(f"{cause}, so plants may have known more at that time", stacklevel=3)
 
 
 def _encoded(body: object) -> bytes | None:

@@ -8,6 +8,8 @@
 //! - `stamps FOLDER FIRST_SEED COUNT` does so for stamps, needs and withdrawals.
 
 mod corrected;
+#[cfg(test)]
+mod dated;
 mod doubted;
 mod draft;
 mod finalised;

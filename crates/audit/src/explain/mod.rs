@@ -3,6 +3,8 @@
 //! Whatever a user typed is escaped, so no entry can forge a line of a report or drive a terminal.
 
 mod compare;
+mod confirm;
+mod dating;
 mod difference;
 mod entries;
 mod facts;
@@ -13,6 +15,7 @@ mod summary;
 mod why;
 
 pub use compare::{Comparison, Incomparable};
+pub use confirm::Confirmation;
 
 use std::fmt::Display;
 use twinlaw_history::entry::Time;

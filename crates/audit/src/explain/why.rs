@@ -283,7 +283,9 @@ impl Why<'_> {
             let is_hidden = status.is_some_and(Status::may_have_grounds) && with_findings.contains(part);
             format!("{part:?}: {}{}", standing(*status), if is_hidden { ", with an open finding" } else { "" })
         });
-        self.report.list("Components at any depth, as the exporter held them, worst first", parts.len() as u64, told);
+        let when =
+            if self.narrator.view.known_at.is_some() { "plants knew them then" } else { "the exporter held them" };
+        self.report.list(format_args!("Components at any depth, as {when}, worst first"), parts.len() as u64, told);
     }
 
     fn tell_release(&mut self, release: &Value) {

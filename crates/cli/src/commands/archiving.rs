@@ -364,7 +364,8 @@ impl Export {
         let strays = if self.no_search { Vec::new() } else { self.lines_left_out(&archived)? };
         let (at, now_ms) =
             (self.basis.map_or(At::Latest, At::Basis), SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
-        let request = ExportRequest { part: self.part, at, photos: self.photos, as_held: self.as_held, now_ms };
+        let request =
+            ExportRequest { part: self.part, at, photos: self.photos, as_held: self.as_held, known_at: None, now_ms };
         output::tell(&format!("{}; the plants may hold later history", describe_latest(&archived)));
         let file = Bytes::from(progress::here(|_| archived.export(exporter, &request, &self.lines))?);
         let claim = twinlaw_audit::claim_of(file.clone())?;

@@ -1,7 +1,7 @@
 //! Exporting a part, replaying an export with no node, and explaining either.
 
 use super::reading::PartAt;
-use super::{No, Target, read_input};
+use super::{No, Target, instant, read_input};
 use crate::client::Problem;
 use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
@@ -9,19 +9,48 @@ use bytes::Bytes;
 use serde_json::json;
 use std::io::Read;
 use std::mem::ManuallyDrop;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use twinlaw_audit::{Dossier, View, limits};
+use twinlaw_audit::{Dossier, KnownAt, View, limits};
+use twinlaw_history::entry::Time;
 use twinlaw_history::{Basis, FleetId};
 use twinlaw_laws::Laws;
 
 /// Bytes of a trail that are printed at a time.
 const TRAIL_PAGE_BYTES: usize = 64 << 10;
 
+#[derive(clap::Args)]
+pub struct When {
+    /// As plants knew it at this time: RFC 3339, or the start of a day in UTC such as 2027-03-01. It exits with 3 if an entry has no date
+    #[arg(long, value_name = "TIME", value_parser = time, conflicts_with_all = ["basis", "frontier"])]
+    pub known_at: Option<Time>,
+}
+
+fn time(typed: &str) -> Result<Time, &'static str> {
+    let Ok(text) = instant(typed);
+    twinlaw_laws::instant(&text)
+}
+
+const UNSURE: &str = "the history does not show for sure what plants knew at that time";
+
+/// Says what was learnt later. That goes to standard error if standard output `is_exact`.
+pub fn tell_dating(known: &KnownAt<'_>, is_exact: bool) -> Result<()> {
+    let report = known.report();
+    match is_exact {
+        true => report.lines().for_each(output::tell),
+        false => output::lines([""].into_iter().chain(report.lines()))?,
+    }
+    ensure!(known.is_sure(), No(UNSURE.into()));
+    Ok(())
+}
+
 /// Write a part's history as one file that `twinlaw replay` can check anywhere
 #[derive(clap::Args)]
 pub struct Export {
     #[command(flatten)]
     at: PartAt,
+    #[command(flatten)]
+    when: When,
     /// The file to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -34,7 +63,8 @@ pub struct Export {
 }
 
 impl Export {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.at.known_at = self.when.known_at;
         let staleness = self.at.staleness()?;
         self.at.warn_of_recalls();
         let mut asked = json!({ "photos": self.photos });
@@ -43,8 +73,10 @@ impl Export {
             asked["as_held"] = true.into();
         }
         let answer = progress::here(|_| self.at.post("/v1/export", asked))?;
+        let is_sure = answer.headers.get("twinlaw-undated").is_none_or(|count| count == "0");
         self.at.target.format.save(&self.output, answer)?;
         output::warn(staleness);
+        ensure!(is_sure, No(format!("{UNSURE}: `twinlaw replay --known-at` lists the undated entries")));
         Ok(())
     }
 }
@@ -66,6 +98,9 @@ pub struct Replay {
     /// Read all that the exporter held, whatever basis it was asked for
     #[arg(long, conflicts_with = "basis")]
     latest: bool,
+    /// Read what plants knew at this time: RFC 3339, or the start of a day in UTC. It exits with 3 if an entry has no date
+    #[arg(long, value_name = "TIME", value_parser = time, conflicts_with_all = ["basis", "latest"])]
+    known_at: Option<Time>,
     /// Read by these laws [default: those that the export was made under]
     #[arg(long, value_name = "N")]
     laws: Option<Laws>,
@@ -78,9 +113,12 @@ pub struct Replay {
     /// Say what changed since this basis
     #[arg(long, value_name = "B", group = "shown")]
     since: Option<Basis>,
-    /// Say what this export or another of the part leaves out. It exits with 3 if either leaves out anything
-    #[arg(long, value_name = "OTHER", group = "shown", conflicts_with_all = ["part", "basis", "latest"])]
-    compare: Option<PathBuf>,
+    /// Say what this export or another of the part leaves out. It exits with 3 if either leaves out anything. Repeat it for several
+    #[arg(long, value_name = "OTHER", group = "shown", conflicts_with_all = ["part", "basis", "latest", "known_at"])]
+    compare: Vec<PathBuf>,
+    /// Exit with 3 unless all the exports agree on the part and its components, and this many unrevoked plants signed them. The reading is printed too
+    #[arg(long, value_name = "N", conflicts_with_all = ["part", "basis", "latest", "known_at", "trail", "why", "since", "original"])]
+    min_plants: Option<NonZeroUsize>,
     /// Say whether the part's values were loaded from this very file. It exits with 3 if not
     #[arg(long, value_name = "FILE", group = "shown")]
     original: Option<PathBuf>,
@@ -99,20 +137,33 @@ impl Replay {
         let claim = dossier.claim();
         let part = self.part.as_ref().unwrap_or(&claim.part);
         let is_own_basis = *part == claim.part && !self.latest;
-        let view = dossier.view(part, self.basis.as_ref().or(is_own_basis.then_some(&claim.basis)))?;
+        let Some(at) = self.known_at else {
+            return self
+                .show(&dossier, &dossier.view(part, self.basis.as_ref().or(is_own_basis.then_some(&claim.basis)))?);
+        };
+        let known = dossier.known_at(part, at)?;
+        let shown = known.view.as_ref().map_or(Ok(()), |view| self.show(&dossier, view));
+        shown.and_then(|()| tell_dating(&known, !self.why))
+    }
+
+    fn show(&self, dossier: &Dossier, view: &View<'_>) -> Result<()> {
         view.summary().lines().for_each(output::tell);
         if let Some(folder) = &self.photos {
-            save_photos(&dossier, folder)?;
+            save_photos(dossier, folder)?;
         }
+        let fleet = Some(dossier.exporter().fleet());
+        let others = || self.compare.iter().map(|path| open(path, fleet)).collect::<Result<Vec<_>>>();
         match self {
-            Replay { trail: true, .. } => print_trail(&view),
+            Replay { trail: true, .. } => print_trail(view),
             Replay { why: true, .. } => output::lines(view.why().lines()),
-            Replay { since: Some(ref since), .. } => {
-                output::lines(view.difference_from(&dossier.view(part, Some(since))?).lines())
+            Replay { since: Some(since), part, .. } => {
+                let earlier = dossier.view(part.as_ref().unwrap_or(&dossier.claim().part), Some(since))?;
+                output::lines(view.difference_from(&earlier).lines())
             }
-            Replay { compare: Some(other), .. } => compare(&dossier, &other),
+            Replay { min_plants: Some(least), .. } => confirm(dossier, view, &others()?, least.get()),
+            Replay { compare: paths, .. } if !paths.is_empty() => compare(dossier, &others()?),
             Replay { original: Some(file), .. } => {
-                let (is_original, report) = view.check_original(&read_input(&file)?);
+                let (is_original, report) = view.check_original(&read_input(file)?);
                 output::lines(report.lines())?;
                 ensure!(is_original, No(format!("{} is not an original of this part", file.display())));
                 Ok(())
@@ -152,16 +203,32 @@ fn print_trail(view: &View<'_>) -> Result<()> {
     output::exact(str::from_utf8(&page)?)
 }
 
-fn compare(first: &Dossier, other: &Path) -> Result<()> {
-    let comparison = first.compare(&open(other, Some(first.exporter().fleet()))?)?;
-    output::lines(comparison.report.lines())?;
-    ensure!(comparison.left_out == [0; 2], No("the two exports differ".into()));
+fn compare(first: &Dossier, others: &[Dossier]) -> Result<()> {
+    let mut are_equal = true;
+    for (index, other) in others.iter().enumerate() {
+        let comparison = first.compare(other)?;
+        output::lines((index > 0).then_some("").into_iter().chain(comparison.report.lines()))?;
+        are_equal &= comparison.left_out == [0; 2];
+    }
+    ensure!(are_equal, No(if others.len() == 1 { "the two exports differ" } else { "the exports differ" }.into()));
+    Ok(())
+}
+
+fn confirm(first: &Dossier, view: &View<'_>, others: &[Dossier], plants_min: usize) -> Result<()> {
+    let confirmation = first.confirm(others, plants_min)?;
+    confirmation.report.lines().for_each(output::tell);
+    // An export of another part has been named as such, and may have nothing to compare.
+    for comparison in confirmation.differing.iter().filter_map(|index| first.compare(&others[*index]).ok()) {
+        [""].into_iter().chain(comparison.report.lines()).for_each(output::tell);
+    }
+    output::exact(str::from_utf8(&view.reading())?)?;
+    ensure!(confirmation.is_confirmed, No("the part is not confirmed".into()));
     Ok(())
 }
 
 /// A node's own export, checked as any other. If the node cannot write what the part is owed, the history that it holds will do,
 /// with a warning.
-fn dossier_to_explain(at: &PartAt) -> Result<Dossier> {
+pub fn dossier_to_explain(at: &PartAt) -> Result<Dossier> {
     let answer = match at.post("/v1/export", json!({})) {
         Err(error) if error.downcast_ref().is_some_and(|problem: &Problem| problem.code == "deferred") => {
             let answer = at.post("/v1/export", json!({ "as_held": true })).map_err(|_| error)?;
@@ -179,16 +246,21 @@ fn dossier_to_explain(at: &PartAt) -> Result<Dossier> {
 pub struct Why {
     #[command(flatten)]
     at: PartAt,
+    #[command(flatten)]
+    when: When,
 }
 
 impl Why {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.at.known_at = self.when.known_at;
         let staleness = self.at.staleness()?;
         self.at.warn_of_recalls();
         let dossier = progress::here(|_| dossier_to_explain(&self.at))?;
-        output::lines(dossier.as_exported().why().lines())?;
+        let known = self.when.known_at.map(|at| dossier.known_at(&dossier.claim().part, at)).transpose()?;
+        let why = known.as_ref().and_then(|it| it.view.as_ref()).map_or_else(|| dossier.as_exported().why(), View::why);
+        output::lines(why.lines())?;
         output::warn(staleness);
-        Ok(())
+        known.map_or(Ok(()), |known| tell_dating(&known, false))
     }
 }
 

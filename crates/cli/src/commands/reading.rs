@@ -1,5 +1,6 @@
 //! Reading a part.
 
+use super::auditing::{When, dossier_to_explain, tell_dating};
 use super::short_ids::{self, Kind, Names};
 use super::stamping::describe_needs;
 use super::{Target, entries, grounds, number, read_input, recalls};
@@ -13,6 +14,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use twinlaw_files::Assembly;
 use twinlaw_history::PhotoId;
+use twinlaw_history::entry::Time;
 use twinlaw_laws::{Laws, Status};
 use ureq::http::Method;
 
@@ -32,6 +34,9 @@ pub struct PartAt {
     /// As it stood at this frontier, which `twinlaw frontier` wrote
     #[arg(long, value_name = "FILE", conflicts_with = "basis")]
     frontier: Option<PathBuf>,
+    /// Only the commands that can say what is undated set this.
+    #[arg(skip)]
+    pub known_at: Option<Time>,
     /// An answer has said that a recall or a struck value will make it worse.
     #[arg(skip)]
     is_recalled: AtomicBool,
@@ -39,7 +44,7 @@ pub struct PartAt {
 
 impl PartAt {
     pub fn latest(target: Target, part: String) -> PartAt {
-        PartAt { target, part, basis: None, frontier: None, is_recalled: AtomicBool::default() }
+        PartAt { target, part, basis: None, frontier: None, known_at: None, is_recalled: AtomicBool::default() }
     }
 
     /// The reading, and for an assembly the deep reading that it is from. Otherwise that is null.
@@ -76,6 +81,9 @@ impl PartAt {
 
     /// For a command that asks for no reading, since only a reading comes with that warning.
     pub fn warn_of_recalls(&self) {
+        if self.known_at.is_some() {
+            return;
+        }
         _ = self.post("/v1/reading", json!({ "deep": true })).or_else(|_| self.post("/v1/reading", json!({})));
     }
 
@@ -85,6 +93,10 @@ impl PartAt {
         asked["part"] = json!(self.part);
         asked["basis"] = json!(self.basis);
         asked["frontier"] = json!(frontier);
+        // A node of an earlier release refuses the field.
+        if let Some(at) = self.known_at {
+            asked["known_at"] = twinlaw_laws::time_text(at).into();
+        }
         let node = self.target.connect()?;
         let request = node.request(Method::POST, path).header("Content-Type", "application/json");
         // `--json` prints the bytes that any other client gets.
@@ -114,6 +126,8 @@ pub fn read_frontier(path: &std::path::Path) -> Result<twinlaw_runtime::Frontier
 pub struct Read {
     #[command(flatten)]
     at: PartAt,
+    #[command(flatten)]
+    when: When,
     /// Also show the worst status among its components, at any depth
     #[arg(long)]
     deep: bool,
@@ -123,7 +137,15 @@ pub struct Read {
 }
 
 impl Read {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.at.known_at = self.when.known_at;
+        self.print()?;
+        let Some(at) = self.when.known_at else { return Ok(()) };
+        let dossier = dossier_to_explain(&self.at)?;
+        tell_dating(&dossier.known_at(&self.at.part, at)?, self.at.target.format.json)
+    }
+
+    fn print(&self) -> Result<()> {
         let staleness = self.at.staleness()?;
         let asked = json!({ "deep": self.deep, "laws": self.laws.map(Laws::number) });
         if self.at.target.format.json {

@@ -8,6 +8,7 @@ mod archiving;
 mod auditing;
 mod bad_input;
 mod brokers;
+mod dating;
 mod decrees;
 #[path = "../../examples/embedded_tablet.rs"]
 #[expect(dead_code, reason = "the example has a `main` of its own")]

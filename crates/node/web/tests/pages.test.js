@@ -168,6 +168,31 @@ test("a value leads to its original file, which is saved if it was kept", async 
   await visit(partLink("F-1"), use, bay, bay.token);
 });
 
+test("a date shows the part as plants knew it, and says when an entry has no date", async () => {
+  const trail = site
+    .run("trail", "--data", "lyon", PART, "--json")
+    .trim()
+    .split("\n")
+    .map((it) => JSON.parse(it));
+  const release = trail.findLast((it) =>
+    it.steps?.some((/** @type {{kind: string}} */ step) => step.kind === "release"),
+  );
+  const { at } = trail.find((it) => it.kind === "receipt" && it.order === release.order);
+  const known = `${partLink(PART)}&known=${at}`;
+  await visit(known, async (page) => {
+    await hasStatus(page, "released");
+    await card(page, "As plants knew it")
+      .getByText(/learnt of \d+ entries later/)
+      .waitFor();
+    assert.equal(await page.getByRole("alert").count(), 0);
+    await page.getByLabel("As known at").fill("2100-01-01T00:00");
+    await page.getByRole("button", { name: "Show", exact: true }).click();
+    await hasStatus(page, "escape");
+    await card(page, "As plants knew it").getByText("learnt of 0 entries later").waitFor();
+  });
+  await visit(known, (page) => page.getByText("plants may have known more").waitFor(), cmm, cmm.token);
+});
+
 test("an entry shows the part as it stood there, and that is what is exported", () =>
   visit(partLink(PART), async (page) => {
     const exported = async () => {

@@ -1,7 +1,10 @@
 //! Writes a part's history as one file that needs no node. `twinlaw_audit` defines the file and checks it.
 
+mod known_at;
 mod lanes;
 mod sightings;
+
+pub use known_at::KnownAt;
 
 use crate::read::{no_such_part, under};
 use crate::recall::Unwritten;
@@ -12,6 +15,7 @@ use lanes::Chosen;
 use std::collections::BTreeSet;
 use twinlaw_audit::{Claim, Fault, limits};
 use twinlaw_exchange::LaneRequest;
+use twinlaw_history::entry::Time;
 use twinlaw_history::{Enrolment, Item, PhotoId, Role, WriterId, unsealed_suffix};
 use twinlaw_store::{Snapshot, Spool};
 
@@ -25,6 +29,8 @@ pub struct ExportRequest {
     pub photos: bool,
     /// The export is made even if plants owe its parts a void or a hold.
     pub as_held: bool,
+    /// The file is to be read as plants knew the part at this time, and `at` must be the latest.
+    pub known_at: Option<Time>,
     /// The time that the exporter's statement claims.
     pub now_ms: i64,
 }
@@ -51,7 +57,10 @@ impl Replica {
         request: &ExportRequest,
         find: FindPhoto<'_>,
     ) -> Result<Result<Vec<u8>, Unwritten>> {
-        let ExportRequest { part, at, photos, as_held, now_ms } = request;
+        let ExportRequest { part, at, photos, as_held, known_at, now_ms } = request;
+        if known_at.is_some() && *at != At::Latest {
+            return Err(Error::new(Code::BadInput, "known_at does not go with a basis or a frontier"));
+        }
         // Even at an earlier basis, it signs that these are all the heads that it holds.
         self.require_current()?;
         let basis = self.reader_for(part, at)?.basis(part, at)?;
@@ -71,7 +80,7 @@ impl Replica {
             return Ok(Err(unwritten));
         }
 
-        let (mut sightings, proven) = sightings::gather(self, &snapshot, &chosen)?;
+        let (mut sightings, proven) = sightings::gather(self, &snapshot, &chosen, known_at.is_some())?;
         let request = |chosen: &Chosen| LaneRequest { part: chosen.part.clone(), ..LaneRequest::default() };
         let requests: Vec<_> = chosen.iter().map(request).collect();
         let mut introduced = twinlaw_exchange::Introduced::default();
@@ -94,7 +103,11 @@ impl Replica {
         let mut lanes: Vec<_> = chosen.into_iter().map(|chosen| (chosen.part, chosen.lane.heads())).collect();
         lanes.sort_unstable();
         let claim = Claim { laws: self.laws_at(at)?, at_ms: *now_ms, part: part.clone(), basis, lanes };
-        Ok(Ok(twinlaw_audit::write_export(self.identity(), claim, &sightings, &suffix)?))
+        let write =
+            |claim| twinlaw_audit::write_export(self.identity(), claim, &sightings, &suffix).map_err(Error::from);
+        let Some(known_at) = known_at else { return Ok(Ok(write(claim)?)) };
+        let basis = KnownAt::of_export(write(claim.clone())?.into(), *known_at)?.basis;
+        Ok(Ok(write(Claim { basis, ..claim })?))
     }
 }
 

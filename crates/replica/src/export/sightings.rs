@@ -13,6 +13,9 @@ use twinlaw_store::{LogPosition, RunPlace, Snapshot, Witnessed};
 const RUNS_MAX: usize = 1024;
 /// How many of a seal's witnesses are considered, in the order that they came.
 const WITNESSES_MAX: usize = 4;
+/// The same two, in an export that is made to say what was known at a time.
+const DATED_RUNS_MAX: usize = 16_384;
+const DATED_WITNESSES_MAX: usize = 16;
 /// How far past a run's seal its witness may be. A shift has a seal for each few megabytes.
 const LINKS_MAX: u64 = 64;
 
@@ -21,9 +24,11 @@ pub(super) fn gather(
     replica: &Replica,
     snapshot: &Snapshot,
     lanes: &[Chosen],
+    is_dated: bool,
 ) -> Result<(Vec<Sighting>, BTreeSet<EntryId>)> {
-    let mut search = Search { snapshot, sightings: BTreeMap::new() };
-    let (mut covered, mut room) = (BTreeSet::new(), RUNS_MAX);
+    let (mut room, witnesses_max) =
+        if is_dated { (DATED_RUNS_MAX, DATED_WITNESSES_MAX) } else { (RUNS_MAX, WITNESSES_MAX) };
+    let (mut search, mut covered) = (Search { snapshot, witnesses_max, sightings: BTreeMap::new() }, BTreeSet::new());
     let (mut reader, mut looks) = (snapshot.run_reader(), Vec::new());
     for chosen in lanes.iter().filter(|chosen| chosen.is_subject) {
         for run in worth_witnessing(replica, chosen, room)? {
@@ -68,6 +73,7 @@ struct Finding {
 
 struct Search<'a> {
     snapshot: &'a Snapshot,
+    witnesses_max: usize,
     /// By the witness's place in the log.
     sightings: BTreeMap<(LogPosition, u32), Sighting>,
 }
@@ -76,7 +82,7 @@ impl Search<'_> {
     /// Adds each node's first witness of a seal, and says whether there is any.
     fn cover(&mut self, writer: WriterId, seal: Tip) -> Result<bool> {
         let mut nodes = BTreeSet::new();
-        for found in self.snapshot.witnesses(writer, seal.number, WITNESSES_MAX)? {
+        for found in self.snapshot.witnesses(writer, seal.number, self.witnesses_max)? {
             let Witness::Suffix { writer: witnessed, tip, .. } = found.witness else { continue };
             let links = tip.number.0.saturating_sub(seal.number.0);
             let covers = witnessed == writer && (tip == seal || self.snapshot.descends(writer, tip, seal).known()?);

@@ -1,7 +1,7 @@
 //! Reading an assembly together with its components, at any depth.
 
 use super::{Reader, no_such_part};
-use crate::{At, Replica, Result};
+use crate::{At, KnownAt, Replica, Result};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_exchange::WorkList;
@@ -112,6 +112,27 @@ impl Replica {
 
     /// [`Replica::deep_reading`] under any number of the laws.
     pub fn deep_reading_by(&self, laws: Laws, marks: FindingMarks, part: &str, at: &At) -> Result<Vec<u8>> {
+        self.read_deep(laws, marks, (part, at), None)
+    }
+
+    /// The same, with each lane as plants knew it at one time.
+    pub fn deep_reading_as_known(
+        &self,
+        laws: Laws,
+        marks: FindingMarks,
+        part: &str,
+        known: &KnownAt,
+    ) -> Result<Vec<u8>> {
+        self.read_deep(laws, marks, (part, &At::Basis(known.basis.clone())), Some(known))
+    }
+
+    fn read_deep(
+        &self,
+        laws: Laws,
+        marks: FindingMarks,
+        (part, at): (&str, &At),
+        known: Option<&KnownAt>,
+    ) -> Result<Vec<u8>> {
         let mut reader = self.reader_for(part, at)?;
         let withheld = reader.withheld_at(at)?;
         reader.exact = true;
@@ -130,8 +151,11 @@ impl Replica {
                 parts.insert(name.to_owned(), None);
                 return Ok(None);
             }
-            let basis = match at {
-                At::Basis(_) if name != part => Some(reader.as_named(name, seen_as.get(name).map_or(&[], |all| all))?),
+            let basis = match (at, known) {
+                (_, Some(known)) => Some(known.lanes.get(name).cloned().unwrap_or_default()),
+                (At::Basis(_), _) if name != part => {
+                    Some(reader.as_named(name, seen_as.get(name).map_or(&[], |all| all))?)
+                }
                 _ => reader.basis(name, at)?,
             };
             let found = reader.state(name, basis.as_ref(), |state, heads| {

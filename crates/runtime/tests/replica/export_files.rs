@@ -70,7 +70,7 @@ fn admit(replica: &Replica, spool: impl Into<Arc<Spool>>) {
 }
 
 fn request(part: &str, at: At) -> ExportRequest {
-    ExportRequest { part: part.into(), at, photos: false, as_held: false, now_ms: 0 }
+    ExportRequest { part: part.into(), at, photos: false, as_held: false, known_at: None, now_ms: 0 }
 }
 
 /// Exports, replays, and asserts that the reading and the trail are the node's own.

@@ -16,7 +16,7 @@ impl Network for Offline {
 }
 
 fn request(part: &str) -> ExportRequest {
-    ExportRequest { part: part.into(), at: At::Latest, photos: false, as_held: false, now_ms: NOW_MS }
+    ExportRequest { part: part.into(), at: At::Latest, photos: false, as_held: false, known_at: None, now_ms: NOW_MS }
 }
 
 /// The status that a replay gives, or the code of the refusal.

@@ -43,6 +43,7 @@ fn answers(plant: &Replica, part: &str, at: &At) -> Result<Option<[Vec<u8>; 4]>>
         at: at.clone(),
         photos: true,
         as_held: true,
+        known_at: None,
         now_ms: NOW_MS,
     })?;
     let dossier = twinlaw_audit::Dossier::open(export.into(), None).unwrap();
@@ -537,7 +538,14 @@ fn a_reload_ends_no_escape_of_a_part_that_is_archived_before_or_after_it() {
             let suffix = offer(&tablet, &plant);
             warm(&plant, &archive, || plant.admit(std::slice::from_ref(&suffix)));
         }
-        let request = ExportRequest { part: "P".into(), at: At::Latest, photos: false, as_held: false, now_ms: NOW_MS };
+        let request = ExportRequest {
+            part: "P".into(),
+            at: At::Latest,
+            photos: false,
+            as_held: false,
+            known_at: None,
+            now_ms: NOW_MS,
+        };
         assert!(
             warm(&plant, &archive, || plant.export_unless_owed(&request, &|_| Ok(None))).is_err(),
             "{is_dropped_first} {gets_a_count}"

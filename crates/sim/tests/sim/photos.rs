@@ -342,7 +342,8 @@ fn verify_names_a_photo_that_an_archive_lacks_and_mend_copies_it_and_an_export_h
     let named = [gone, rotten].map(|photo| problems().iter().filter(|it| it.contains(&photo.to_string())).count());
     assert_eq!((named, problems().len()), ([1, 1], 2));
 
-    let request = ExportRequest { part: "A".into(), at: At::Latest, photos: true, as_held: false, now_ms: 0 };
+    let request =
+        ExportRequest { part: "A".into(), at: At::Latest, photos: true, as_held: false, known_at: None, now_ms: 0 };
     let export = || archived.export(world.identity(tablet).clone(), &request, &[]);
     assert_eq!(export().unwrap().len() as u64 / PHOTO_BYTES, 2);
     assert_eq!(eras.iter().map(|era| archived.mend_photos(era).unwrap().copied).sum::<u64>(), 2);

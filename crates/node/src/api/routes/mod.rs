@@ -26,7 +26,7 @@ use hyper::body::Incoming;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use std::convert::Infallible;
-use twinlaw_runtime::{At, Code, FrontierFile};
+use twinlaw_runtime::{At, Code, FrontierFile, KnownAt};
 
 /// Answers requests.
 #[derive(Clone)]
@@ -97,6 +97,11 @@ fn at(basis: Option<String>, frontier: Option<FrontierFile>) -> Answer<At> {
         (None, Some(frontier)) => Ok(At::Frontier(frontier)),
         (Some(_), Some(_)) => Err(Problem::bad_input("give a basis or a frontier, not both")),
     }
+}
+
+/// The headers of an answer for `known_at`.
+fn dating(known: Option<&KnownAt>) -> Option<[(&'static str, String); 2]> {
+    known.map(|it| [("twinlaw-learnt-later", it.later.to_string()), ("twinlaw-undated", it.undated.to_string())])
 }
 
 fn page_limit(asked: Option<usize>) -> Answer<usize> {

@@ -1,6 +1,7 @@
 //! Readings, trails, graphs, photos, the frontier and the feed of changes.
 
-use super::{at, page_limit, typed};
+use super::tables::time;
+use super::{at, dating, page_limit, typed};
 use crate::api::input::{JsonUpload, NoQuery, Query};
 use crate::api::problem::{Answer, Problem};
 use crate::api::{Api, limits, trail, waiting, work};
@@ -12,7 +13,9 @@ use axum::{Json, Router};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use twinlaw_history::PhotoId;
-use twinlaw_runtime::{At, ChangesPage, Code, Error, FindingMarks, FrontierFile, Laws, Replica};
+use twinlaw_runtime::{
+    At, ChangesPage, Code, Error, FindingMarks, FrontierFile, KnownAt, Laws, Replica, Runtime, wall_ms,
+};
 
 pub(super) fn routes() -> Router<Api> {
     Router::new()
@@ -44,6 +47,7 @@ struct Read {
     part: String,
     basis: Option<String>,
     frontier: Option<FrontierFile>,
+    known_at: Option<String>,
     #[serde(default)]
     deep: bool,
     #[serde(default)]
@@ -74,7 +78,7 @@ fn finding_marks(headers: &HeaderMap) -> FindingMarks {
     }
 }
 
-async fn read(api: Api, view: View, marks: FindingMarks, asked: Read) -> Answer<Response> {
+async fn read(api: Api, view: View, marks: FindingMarks, mut asked: Read) -> Answer<Response> {
     let Read { deep, skip, limit, .. } = asked;
     let misplaced = [
         (deep && view != View::Reading, "only a reading can be deep"),
@@ -86,19 +90,37 @@ async fn read(api: Api, view: View, marks: FindingMarks, asked: Read) -> Answer<
             asked.as_held && (deep || asked.basis.is_some() || asked.frontier.is_some()),
             "as_held does not go with deep, a basis or a frontier",
         ),
+        (
+            asked.known_at.is_some()
+                && (asked.as_held || asked.wait_ms > 0 || asked.basis.is_some() || asked.frontier.is_some()),
+            "known_at does not go with as_held, wait_ms, a basis or a frontier",
+        ),
         (limit == Some(0), "limit is at least 1"),
     ];
     if let Some((_, detail)) = misplaced.into_iter().find(|(wrong, _)| *wrong) {
         return Err(Problem::bad_input(detail));
     }
+    let Some(known_at) = time("known_at", asked.known_at.take())? else {
+        return show(api, view, marks, asked, None).await;
+    };
+    let part = asked.part.clone();
+    let known =
+        api.exports.read(move |runtime: &Runtime| Ok(runtime.replica().known_at(&part, known_at, wall_ms())?)).await?;
+    let (headers, basis) = (dating(Some(&known)), Some(known.basis.to_string()));
+    Ok((headers, show(api, view, marks, Read { basis, ..asked }, Some(known.into())).await?).into_response())
+}
+
+async fn show(api: Api, view: View, marks: FindingMarks, asked: Read, known: Option<Arc<KnownAt>>) -> Answer<Response> {
+    let Read { deep, skip, limit, .. } = asked;
     let json = |bytes: Vec<u8>| typed("application/json", bytes).into_response();
     match view {
         View::Reading => {
             let laws = asked.laws.map(Laws::from_number).transpose();
             let laws = laws.map_err(|unknown| Problem::bad_input(unknown.to_string()))?;
-            let read = move |replica: &Replica, laws, part: &str, at: &At| match deep {
-                true => replica.deep_reading_by(laws, marks, part, at),
-                false => replica.reading_by(laws, part, at),
+            let read = move |replica: &Replica, laws, part: &str, at: &At| match (deep, &known) {
+                (true, Some(known)) => replica.deep_reading_as_known(laws, marks, part, known),
+                (true, None) => replica.deep_reading_by(laws, marks, part, at),
+                (false, _) => replica.reading_by(laws, part, at),
             };
             let read = move |replica: &Replica, part: &str, at: &At| {
                 let laws = laws.map_or_else(|| replica.laws_at(at), Ok)?;
@@ -111,7 +133,7 @@ async fn read(api: Api, view: View, marks: FindingMarks, asked: Read) -> Answer<
         }
         View::Values => fetch_once_held(&api, asked, Replica::counting_values).await.map(json),
         View::Needs => {
-            let needs = |replica: &Replica, part: &str, at: &At| replica.needs(part, at, twinlaw_runtime::wall_ms());
+            let needs = |replica: &Replica, part: &str, at: &At| replica.needs(part, at, wall_ms());
             Ok(Json(serde_json::json!({ "needs": fetch_once_held(&api, asked, needs).await? })).into_response())
         }
         View::Originals => {
@@ -147,7 +169,7 @@ const REWAIT_PAUSE: Duration = Duration::from_millis(20);
 async fn fetch_once_held<T: Send + 'static>(
     api: &Api,
     Read { part, basis, frontier, as_held, wait_ms, .. }: Read,
-    fetch: impl Fn(&Replica, &str, &At) -> Result<T, Error> + Copy + Send + Sync + 'static,
+    fetch: impl Fn(&Replica, &str, &At) -> Result<T, Error> + Clone + Send + Sync + 'static,
 ) -> Answer<T> {
     let deadline = waiting::deadline(wait_ms)?;
     if frontier.is_some() && wait_ms > 0 {
@@ -156,7 +178,7 @@ async fn fetch_once_held<T: Send + 'static>(
     let at = at(basis, frontier)?;
     let asked = Arc::new((part, at));
     let attempt = || {
-        let asked = asked.clone();
+        let (asked, fetch) = (asked.clone(), fetch.clone());
         api.reads.read(move |runtime| {
             let (replica, (part, at)) = (runtime.replica(), &*asked);
             let held = as_held.then(|| replica.basis_held(part).map(At::Basis)).transpose()?;

@@ -25,7 +25,7 @@ const FILES: &[(&str, &str, &str)] = files! {
     "image/svg+xml": "icon.svg";
     "text/css; charset=utf-8": "frame.css", "part.css";
     "text/javascript; charset=utf-8": "api.js", "counts.js", "dom.js", "entries.js", "facts.js", "find.js", "fleet.js", "graph.js",
-        "grounds.js", "history.js", "main.js", "measurements.js", "originals.js", "part.js", "place.js", "reach.js", "recalls.js",
+        "grounds.js", "history.js", "known.js", "main.js", "measurements.js", "originals.js", "part.js", "place.js", "reach.js", "recalls.js",
         "refresh.js", "stamps.js", "words.js";
 };
 

@@ -91,7 +91,14 @@ fn a_tablet_that_follows_everything_withholds_the_parts_that_joined_until_it_has
             }
             assert!(["A", "C"].iter().all(|part| world.read(tablet, part).unwrap()["status"] == "held"));
             let replica = world.replica(tablet);
-            let export = ExportRequest { part: "B".into(), at: At::Latest, photos: false, as_held: false, now_ms: 0 };
+            let export = ExportRequest {
+                part: "B".into(),
+                at: At::Latest,
+                photos: false,
+                as_held: false,
+                known_at: None,
+                now_ms: 0,
+            };
             let views = [
                 replica.reading("B", &At::Latest).err(),
                 replica.reading("B", &At::Frontier(replica.frontier().unwrap())).err(),
@@ -133,8 +140,14 @@ fn no_node_reads_a_withheld_part_at_a_frontier_from_that_time() {
         assert_eq!(held(&world, tablet), [true; 2]);
         let (during, after) = (At::Frontier(frontier), At::Frontier(world.replica(tablet).frontier().unwrap()));
         for replica in [tablet, far].map(|node| world.replica(node)) {
-            let export =
-                ExportRequest { part: "B".into(), at: during.clone(), photos: false, as_held: false, now_ms: 0 };
+            let export = ExportRequest {
+                part: "B".into(),
+                at: during.clone(),
+                photos: false,
+                as_held: false,
+                known_at: None,
+                now_ms: 0,
+            };
             let views = [replica.reading("B", &during), replica.deep_reading("B", &during), replica.export(&export)];
             assert_eq!(views.map(|view| view.err().map(|it| it.kind())), [Some(Code::BadInput); 3]);
             for (part, at) in [("A", &during), ("B", &after)] {

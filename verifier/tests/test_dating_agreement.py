@@ -1,0 +1,54 @@
+"""Both programs must date and confirm exports alike."""
+
+import subprocess
+from datetime import UTC, datetime, timedelta
+from random import Random
+
+import pytest
+
+from twinlaw_verifier.__main__ import main
+from twinlaw_verifier.dating import _dates
+from twinlaw_verifier.format import exports
+
+from .product import TIMEOUT_S, Twinlaw, verdict
+from .test_vectors import VALID
+
+Capture = pytest.CaptureFixture[bytes]
+
+
+def _agree(twinlaw: Twinlaw, capture: Capture, *options: object) -> None:
+    words = list(map(str, options))
+    command = [twinlaw.command, "replay", *words]
+    theirs = subprocess.run(command, capture_output=True, timeout=TIMEOUT_S)
+    assert (main(words), capture.readouterr().out) == (theirs.returncode, theirs.stdout), words
+
+
+def _times(data: bytes) -> list[str]:
+    """Each time at which the answer may change, and the moment before."""
+    dates = _dates(exports.parse(data)).values()
+    all_ms = {it.at_ms - early for run in dates for it in run for early in (0, 1)}
+    epoch = datetime(1970, 1, 1, tzinfo=UTC)
+    times = (epoch + timedelta(milliseconds=ms) for ms in sorted(all_ms) if 0 <= ms < 2**45)
+    return [time.isoformat(timespec="milliseconds") for time in times]
+
+
+def test_vectors_at_each_of_their_dates(twinlaw: Twinlaw, capsysbinary: Capture) -> None:
+    for path in VALID:
+        for time in _times(path.read_bytes()):
+            _agree(twinlaw, capsysbinary, path, "--known-at", time)
+
+
+def test_each_pair_of_vectors(twinlaw: Twinlaw, capsysbinary: Capture) -> None:
+    for first in VALID:
+        for other in VALID:
+            _agree(twinlaw, capsysbinary, first, "--min-plants", 1, "--compare", other)
+        _agree(twinlaw, capsysbinary, first, "--min-plants", 2, "--compare", first)
+
+
+def test_histories_that_twinlaw_writes(twinlaw: Twinlaw, capsysbinary: Capture, seed: int) -> None:
+    data = twinlaw.random_export(seed)
+    if not isinstance(verdict(data), str):
+        times, path = _times(data), twinlaw.folder / f"{seed}.export"
+        for time in Random(seed).sample(times, min(3, len(times))):
+            _agree(twinlaw, capsysbinary, path, "--known-at", time)
+        _agree(twinlaw, capsysbinary, path, "--min-plants", 1)
