@@ -20,7 +20,7 @@ fn owner(input: &[u8]) -> Option<(usize, &'static Identity, &[u8])> {
     Some((node.into(), *[&PLANTS[0], &TABLETS[0]].get(usize::from(node))?, rest))
 }
 
-fn sum(bytes: &[u8], a: u64, b: u64) -> u64 {
+pub fn sum(bytes: &[u8], a: u64, b: u64) -> u64 {
     xxh3_64([xxh3_64(bytes), a, b].map(u64::to_le_bytes).as_flattened())
 }
 
@@ -28,11 +28,11 @@ fn sum_bytes(kind: u8) -> usize {
     if [COMMIT, MARK].contains(&kind) { 4 } else { 8 }
 }
 
-fn write(disk: &MemoryDisk, name: &str, bytes: &[u8]) {
+pub fn write(disk: &MemoryDisk, name: &str, bytes: &[u8]) {
     disk.create(name).unwrap().write_at(0, bytes).unwrap();
 }
 
-fn names(disk: &MemoryDisk, prefix: &str) -> Vec<String> {
+pub fn names(disk: &MemoryDisk, prefix: &str) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect()
 }
 

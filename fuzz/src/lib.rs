@@ -1,6 +1,7 @@
 //! A fuzz target for each parser, with valid seeds. `README.md` says what each one checks.
 
 mod disks;
+mod ends;
 mod eras;
 mod exports;
 mod files;
@@ -28,6 +29,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "log", run: disks::records, seeds: disks::record_seeds },
     Target { name: "index", run: disks::index, seeds: disks::index_seeds },
     Target { name: "damage", run: disks::damage, seeds: disks::damage_seeds },
+    Target { name: "ends", run: ends::file, seeds: ends::seeds },
     Target { name: "run", run: values::run, seeds: values::run_seeds },
     Target { name: "seal", run: stencils::seal, seeds: stencils::seal_seeds },
     Target { name: "stencil", run: stencils::expand, seeds: stencils::expand_seeds },

@@ -105,8 +105,11 @@ impl EndsFile {
         let size_bytes = file.size_bytes().ok()?;
         let footer_end = u32::try_from(size_bytes).ok()?.checked_sub(offset.len() as u32)?;
         file.read_at(footer_end.into(), &mut offset).ok()?;
-        let footer = Footer::from_cbor(&read_checked(&*file, u32::from_le_bytes(offset)..footer_end, context)?).ok()?;
-        (footer.start.0 < end.position).then_some(EndsFile { name, size_bytes, file, context, footer })
+        let footer_start = u32::from_le_bytes(offset);
+        let footer = Footer::from_cbor(&read_checked(&*file, footer_start..footer_end, context)?).ok()?;
+        // A look-up makes room for a whole block before it reads that.
+        let are_within = footer.blocks.iter().all(|(_, block_end)| *block_end <= footer_start);
+        (are_within && footer.start.0 < end.position).then_some(EndsFile { name, size_bytes, file, context, footer })
     }
 
     pub fn start(&self) -> End {
