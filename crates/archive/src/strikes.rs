@@ -7,7 +7,7 @@ use crate::rows::topic;
 use crate::terms::{self, TermKind};
 use crate::{Eras, Format, Result, gather};
 use twinlaw_history::cbor::{Codec, Reader};
-use twinlaw_history::entry::{Action, Body, Entry, Sketch};
+use twinlaw_history::entry::{Action, Body, Entry, Labels};
 
 /// The references of the holds that plants write unasked begin with this.
 const PLANTS_HOLD_PREFIX: &str = "twinlaw/";
@@ -19,15 +19,17 @@ pub fn may_strike(entries: &[u8]) -> bool {
         Action::Hold { reference, .. } => reference.starts_with(PLANTS_HOLD_PREFIX),
         _ => false,
     };
-    let mut r = Reader::new(entries);
-    while !r.is_done() {
-        if Sketch::take(&mut r).is_some() {
+    let (mut rest, mut last) = (entries, Labels::default());
+    while !rest.is_empty() {
+        if let Some(labels) = Labels::take(&mut rest, &last) {
+            last = labels;
             continue;
         }
+        let mut r = Reader::new(rest);
         match Entry::decode(&mut r).expect("history holds checked entries") {
             Entry::Patch(patch) if matches!(patch.body, Body::Correct(_)) => return true,
             Entry::Submission(order) => return order.steps.iter().any(|step| is_striking(&step.action)),
-            _ => {}
+            _ => rest = r.rest(),
         }
     }
     false

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use twinlaw_history::PlanId;
 use twinlaw_history::cbor::Reader;
 use twinlaw_history::entry::{
-    Action, Body, Disposition, Entry, Fields, FieldsRef, PlainField, STAMP_FIELD, Sketch, Stamp, Submission,
+    Action, Body, Disposition, Entry, Fields, FieldsRef, Labels, PlainField, STAMP_FIELD, Stamp, Submission,
     plain_gauge,
 };
 
@@ -88,22 +88,28 @@ impl TermKind {
 /// Adds all but the writer of a run, whose entries were checked when it was admitted. It says whether each is a measurement.
 pub fn note_terms<'a>(entries: &'a [u8], indexing: Indexing<'_>, names: &mut HashSet<TermName<'a>>) -> bool {
     let mut are_measurements = true;
-    let (mut r, mut stated, mut last_gauge) = (Reader::new(entries), Stated::default(), None);
-    let decode = |r: &mut Reader<'a>| Entry::decode(r).expect("history holds checked entries");
-    while !r.is_done() {
-        if let Some(measure) = Sketch::take(&mut r) {
-            if let Some(gauge) = measure.gauge
-                && last_gauge.replace(gauge) != Some(gauge)
-                && names.insert((TermKind::Gauge, gauge.into()))
+    let (mut rest, mut stated, mut last) = (entries, Stated::default(), Labels::default());
+    let decode = |rest: &mut &'a [u8]| {
+        let mut r = Reader::new(rest);
+        let entry = Entry::decode(&mut r).expect("history holds checked entries");
+        *rest = r.rest();
+        entry
+    };
+    while !rest.is_empty() {
+        if let Some(labels) = Labels::take(&mut rest, &last) {
+            if !labels.has_gauge_of(&last)
+                && let Some(gauge) = labels.gauge()
+                && names.insert((TermKind::Gauge, gauge.as_bytes().into()))
                 && matches!(indexing, Indexing::Plain(_))
             {
-                names.insert((TermKind::PlainGauge, plain_gauge(&String::from_utf8_lossy(gauge)).into_bytes().into()));
+                names.insert((TermKind::PlainGauge, plain_gauge(gauge).into_bytes().into()));
             }
-            stated.add(measure.fields);
+            stated.add(labels.fields);
+            last = labels;
             continue;
         }
         are_measurements = false;
-        match decode(&mut r) {
+        match decode(&mut rest) {
             Entry::Patch(patch) => {
                 if let Body::Tag { tag } = patch.body {
                     names.insert((TermKind::Tag, tag.as_bytes().into()));
@@ -116,7 +122,7 @@ pub fn note_terms<'a>(entries: &'a [u8], indexing: Indexing<'_>, names: &mut Has
             Entry::Submission(order) => {
                 note_order(
                     &order,
-                    || matches!(decode(&mut r), Entry::Receipt(it) if it.rejection.is_none()),
+                    || matches!(decode(&mut rest), Entry::Receipt(it) if it.rejection.is_none()),
                     indexing,
                     names,
                 );
@@ -181,18 +187,28 @@ fn note_stamp(stamp: &Stamp, names: &mut HashSet<TermName<'_>>) {
 struct Stated<'a> {
     last: FieldsRef<'a>,
     /// By name, and at most one more than [`FIELD_TEXTS_MAX`].
-    texts: HashMap<&'a str, Vec<&'a str>>,
+    texts: HashMap<&'a [u8], Vec<&'a [u8]>>,
+    /// The last name that was found to have that many.
+    varied: &'a [u8],
 }
 
 impl<'a> Stated<'a> {
-    #[inline]
+    #[inline(always)]
     fn add(&mut self, fields: FieldsRef<'a>) {
-        if fields.is_empty() {
-            return;
+        if !fields.is_empty() && !fields.is(self.last) {
+            self.add_other(fields);
         }
+    }
+
+    fn add_other(&mut self, fields: FieldsRef<'a>) {
         for (name, text) in fields.iter_after(std::mem::replace(&mut self.last, fields)) {
+            if name == self.varied {
+                continue;
+            }
             let texts = self.texts.entry(name).or_default();
-            if texts.len() <= FIELD_TEXTS_MAX && !texts.contains(&text) {
+            if texts.len() > FIELD_TEXTS_MAX {
+                self.varied = name;
+            } else if !texts.contains(&text) {
                 texts.push(text);
             }
         }
@@ -203,13 +219,16 @@ impl<'a> Stated<'a> {
             Indexing::Exact => (TermKind::ExactField, TermKind::VariedExactField),
             Indexing::Plain(_) => (TermKind::Field, TermKind::VariedField),
         };
-        let spell = |name: &str, text: &str| match indexing {
-            Indexing::Exact => PlainField { name: name.into(), text: text.into() },
-            Indexing::Plain(_) => PlainField::of((name, text)),
+        let spell = |name, text| {
+            let [name, text] = [name, text].map(|it| str::from_utf8(it).expect("history holds checked entries"));
+            match indexing {
+                Indexing::Exact => PlainField { name: name.into(), text: text.into() },
+                Indexing::Plain(_) => PlainField::of((name, text)),
+            }
         };
         for (name, texts) in self.texts {
             if texts.len() > FIELD_TEXTS_MAX {
-                names.insert((varied, spell(name, "").name.into_bytes().into()));
+                names.insert((varied, spell(name, &[]).name.into_bytes().into()));
             } else {
                 let fields = texts.into_iter().map(|text| spell(name, text));
                 names.extend(fields.map(|it| (one, field_name((&it.name, &it.text)).into())));

@@ -3,10 +3,12 @@
 //! One value has one encoding. The [`Reader`] refuses every other, so bytes that decode are bytes that
 //! [`Codec::encode`] would have written.
 
+mod checked;
 mod codec;
 mod reader;
 mod writer;
 
+pub(crate) use checked::{len_of, len_of_number};
 pub use codec::Codec;
 pub use reader::Reader;
 pub use writer::Writer;

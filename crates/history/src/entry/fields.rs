@@ -3,7 +3,7 @@
 use super::limits::{MAX_FIELD_NAME_BYTES, MAX_FIELD_TEXT_BYTES, MAX_FIELDS};
 use super::record::Field;
 use super::spelling::{is_same_field_name, plain_text};
-use crate::cbor::{Malformed, Reader, Writer};
+use crate::cbor::{Malformed, Reader, Writer, len_of};
 
 /// It holds its own CBOR, which is well formed, or no bytes if it is empty. So equal maps have equal bytes.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -106,15 +106,23 @@ impl<'a> FieldsRef<'a> {
         (0..count).map(move |_| r.text().and_then(|name| Ok((name, r.text()?))).expect("they were checked"))
     }
 
-    /// As [`FieldsRef::iter`], less the last ones as far as `earlier` ends in the same. A file's next row often differs in only one.
-    pub fn iter_after(self, earlier: Self) -> impl Iterator<Item = (&'a str, &'a str)> {
+    /// As [`FieldsRef::iter`] in bytes, less the last ones as far as `earlier` ends in the same. A file's next row often differs in
+    /// only one.
+    #[inline]
+    pub fn iter_after(self, earlier: Self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
         let (mut own, mut other) = (Reader::new(self.0), Reader::new(earlier.0));
-        let counts = [&mut own, &mut other].map(|r| r.array().unwrap_or(0) / 2);
-        (0..counts[0]).map_while(move |_| {
+        let (count, _) = (own.array().unwrap_or(0) / 2, other.array());
+        (0..count).map_while(move |_| {
             (own.rest() != other.rest()).then_some(())?;
             _ = other.text_bytes().and_then(|_| other.text_bytes());
-            Some(own.text().and_then(|name| Ok((name, own.text()?))).expect("they were checked"))
+            Some(own.text_bytes().and_then(|name| Ok((name, own.text_bytes()?))).expect("they were checked"))
         })
+    }
+
+    /// Whether the two are the very same bytes in memory.
+    #[inline]
+    pub fn is(self, other: Self) -> bool {
+        std::ptr::eq(self.0, other.0)
     }
 
     pub fn get(self, name: &str) -> Option<&'a str> {
@@ -170,6 +178,21 @@ impl<'a> FieldsRef<'a> {
     pub(super) fn read_again(r: &mut Reader<'a>) -> Result<Self, Malformed> {
         r.skip_over().map(Fields)
     }
+
+    /// The same for fields or null. If they equal the `earlier` ones, it gives [those](FieldsRef::is).
+    #[inline(always)]
+    pub(super) fn take_again(bytes: &mut &'a [u8], earlier: Self) -> Self {
+        if let Some(rest) = bytes.strip_prefix(earlier.0).filter(|_| !earlier.is_empty()) {
+            *bytes = rest;
+            return earlier;
+        }
+        let len = match **bytes {
+            [head @ 0x80..0x98, ref texts @ ..] => 1 + len_of(texts, head - 0x80),
+            _ => len_of(bytes, 1),
+        };
+        // Null has one byte.
+        Fields(bytes.split_off(..len).filter(|_| len > 1).unwrap_or_default())
+    }
 }
 
 impl<B: AsRef<[u8]>> Fields<B> {
@@ -215,8 +238,10 @@ fn only_fields_that_the_earlier_ones_have_too_are_passed_over() {
     };
     for (own, earlier) in (0..27).flat_map(|own| (0..27).map(move |earlier| (of(own), of(earlier)))) {
         let given = Vec::from_iter(own.borrowed().iter_after(earlier.borrowed()));
+        let given =
+            Vec::from_iter(given.iter().map(|it| (str::from_utf8(it.0).unwrap(), str::from_utf8(it.1).unwrap())));
         assert!(own.iter().take(given.len()).eq(given.iter().copied()));
         assert!(own.iter().skip(given.len()).all(|(name, text)| earlier.get(name) == Some(text)));
     }
-    assert!(of(25).borrowed().iter_after(of(26).borrowed()).eq([("a", "x")]));
+    assert!(of(25).borrowed().iter_after(of(26).borrowed()).eq([(&b"a"[..], &b"x"[..])]));
 }

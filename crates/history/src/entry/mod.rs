@@ -5,6 +5,7 @@
 
 mod decimal;
 mod fields;
+mod labels;
 pub mod limits;
 mod marked_value;
 mod order;
@@ -30,6 +31,7 @@ mod words;
 
 pub use decimal::{BadDecimal, Decimal};
 pub use fields::{BadFields, Fields, FieldsRef};
+pub use labels::Labels;
 pub use marked_value::MarkedValue;
 pub use order::{Action, RecallEnd, Resolved, Step, Voided, effect_id, key_id, order_id};
 pub use patch::{Attachment, Body, Correction, Flag, Measure, Patch, Time};

@@ -89,10 +89,10 @@ fn decimal(r: &mut Reader<'_>, is_there: bool) -> Result<Option<Decimal>, Malfor
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::entry::{Body, Entry, Fields, Measure, Patch, Tie, Time, Verdict};
+    use crate::entry::{Body, Entry, Fields, Labels, Measure, Patch, Tie, Time, Verdict};
 
     #[test]
-    fn it_agrees_with_the_decoder_whichever_fields_are_there() {
+    fn it_and_the_labels_agree_with_the_decoder_whichever_fields_are_there() {
         for (present, integer) in (0..1 << 14).flat_map(|present| [0, 5, i128::from(u64::MAX)].map(|n| (present, n))) {
             let has = |bit: u32| present >> bit & 1 == 1;
             let text = |bit, text| has(bit).then_some(text);
@@ -139,6 +139,12 @@ mod tests {
             };
             let mut r = Reader::new(&bytes);
             assert_eq!((Sketch::take(&mut r), r.is_done()), (Some(expected), true));
+            let mut earlier = Labels::default();
+            for _ in 0..2 {
+                let mut rest = &bytes[..];
+                earlier = Labels::take(&mut rest, &earlier).unwrap();
+                assert_eq!((earlier.gauge(), earlier.fields, rest), (measure.gauge, fields, &[][..]));
+            }
         }
     }
 }

@@ -25,13 +25,20 @@ pub struct PlainField {
 
 impl PlainField {
     pub fn of((name, text): (&str, &str)) -> PlainField {
-        PlainField { name: plain_name(name).collect(), text: plain_text(text).collect() }
+        let mut name = plain_string(name);
+        name.retain(is_in_plain_names);
+        PlainField { name, text: plain_string(text) }
     }
 }
 
 /// A gauge's name, less all that its spellings can differ in.
 pub fn plain_gauge(gauge: &str) -> String {
-    if gauge.is_ascii() { firm_gauge(gauge) } else { plain_text(gauge).collect() }
+    plain_string(gauge)
+}
+
+/// [`plain_text`] as a string. ASCII needs none of Unicode's tables.
+fn plain_string(text: &str) -> String {
+    if text.is_ascii() { firm_gauge(text) } else { plain_text(text).collect() }
 }
 
 pub fn is_same_gauge(one: &str, other: &str) -> bool {
@@ -75,8 +82,12 @@ pub fn is_same_field_name(one: &str, other: &str) -> bool {
 }
 
 /// With no `=`, any name can be sought as `NAME=TEXT`.
+fn is_in_plain_names(c: char) -> bool {
+    !matches!(c, '_' | '-' | '=')
+}
+
 fn plain_name(name: &str) -> impl Iterator<Item = char> {
-    plain_text(name).filter(|c| !matches!(c, '_' | '-' | '='))
+    plain_text(name).filter(|c| is_in_plain_names(*c))
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 //! Fields that change together share a cell, since each slot costs every reader some time.
 
 use super::{CLOCK, DAY_S, DIGITS, INTEGER, NO_NUMBER};
-use crate::cbor::Reader;
+use crate::cbor::{Reader, len_of};
 
 /// The record's head and kind, and the time.
 pub(super) const TIME: usize = 0;
@@ -32,29 +32,6 @@ pub(super) type Piece<'a> = (&'a [u8], u8);
 /// Takes a measurement's cells in the order of their slots. Any that it is not given is empty.
 pub(super) trait Row<'a> {
     fn cell(&mut self, slot: usize, piece: Piece<'a>, number: i64);
-}
-
-/// The length of the first `count` values, which are well formed.
-#[inline(always)]
-pub(super) fn len_of(bytes: &[u8], count: u8) -> usize {
-    let mut len = 0;
-    for _ in 0..count {
-        len += match bytes[len] {
-            short_text @ 0x60..0x78 => usize::from(short_text - 0x60) + 1,
-            0x78 => usize::from(bytes[len + 1]) + 2,
-            0..0x18 | 0xf6 => 1,
-            _ => len_of_any(&bytes[len..]),
-        };
-    }
-    len
-}
-
-#[inline(never)]
-fn len_of_any(bytes: &[u8]) -> usize {
-    match bytes {
-        [0x82, 0..0x18, head @ (0x18..0x1c | 0x38..0x3c), ..] => 3 + (1 << (head & 3)),
-        _ => Reader::new(bytes).skip_over().expect("a run's entries were checked").len(),
-    }
 }
 
 /// The values of a record that have not been cut off.

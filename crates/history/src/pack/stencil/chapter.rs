@@ -2,6 +2,7 @@
 
 use super::NO_NUMBER;
 use super::cells::{self, GAUGE, LIMITS, Piece, Row, SAMPLE, SLOTS, VALUE};
+use crate::cbor::len_of;
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -186,7 +187,7 @@ impl<'a> Chapter<'a> {
                     self.end_row();
                 }
                 if self.lines.len() == first_row {
-                    entries = &entries[cells::len_of(entries, 1)..];
+                    entries = &entries[len_of(entries, 1)..];
                 } else {
                     stretches
                         .push(Stretch { bytes: start..run.end - entries.len(), rows: first_row..self.lines.len() });
@@ -204,7 +205,7 @@ impl<'a> Chapter<'a> {
     #[inline(never)]
     fn look_up_key(&mut self, row: usize, value: i64) -> usize {
         let (name, _) = self.slots[VALUE].pieces[self.slots[VALUE].pick(row) as usize];
-        let name = (&name[..cells::len_of(name, 1)], self.slots[SAMPLE].pick(row), self.slots[LIMITS].pick(row));
+        let name = (&name[..len_of(name, 1)], self.slots[SAMPLE].pick(row), self.slots[LIMITS].pick(row));
         let index = *self.key_indexes.entry(name).or_insert(self.keys.len() as u32);
         if index as usize == self.keys.len() {
             let (line, last_rows) = (self.new_line(), [row as u32; _]);
@@ -265,7 +266,7 @@ impl<'a> Chapter<'a> {
                     let rows = row..row + alike.len();
                     let end = match rows.end == stretch.rows.end {
                         true => stretch.bytes.end,
-                        false => alike.iter().fold(start, |at, _| at + cells::len_of(&self.raw[at..], 1)),
+                        false => alike.iter().fold(start, |at, _| at + len_of(&self.raw[at..], 1)),
                     };
                     kept.extend(alike[0].then(|| Stretch { bytes: start..end, rows: rows.clone() }));
                     (start, row) = (end, rows.end);
