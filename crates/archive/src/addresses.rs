@@ -99,7 +99,7 @@ impl Archive {
                 more => watched.place.put(ADDRESSES, more.text().into()).map_err(watched.failed(ADDRESSES)),
             }
         };
-        Vec::from_iter((0..self.places.len()).map(list)).into_iter().collect()
+        self.at_once(self.places.len(), list).into_iter().collect()
     }
 
     pub(crate) fn address(&self, index: usize) -> Result<Hash> {
@@ -112,7 +112,8 @@ impl Archive {
     }
 
     pub(crate) fn all_addresses(&self) -> Result<Addresses> {
-        let lists = (0..self.places.len()).map(|index| self.addresses(index)).collect::<Result<Vec<_>>>()?;
+        let lists =
+            self.at_once(self.places.len(), |index| self.addresses(index)).into_iter().collect::<Result<Vec<_>>>()?;
         Ok(Addresses::merged(&lists))
     }
 }

@@ -14,6 +14,7 @@ use twinlaw_history::Hash;
 
 /// A writer is up to two eras ahead of the attested one.
 const RECENT_MANIFESTS: usize = 3;
+const LARGE_MANIFEST_BYTES: usize = 64 << 10;
 
 /// A write goes to every place. A read takes the first that gives the right bytes, and asks last one that has just
 /// failed or that hangs. It is cheap to clone.
@@ -106,8 +107,21 @@ impl Archive {
 
     /// The same, but it may come from memory, and so does not show that any place still has it.
     pub fn recent_manifest(&self, id: Hash) -> Result<Manifest> {
-        let known = self.recent.lock().iter().find(|known| known.id() == id).cloned();
-        known.map_or_else(|| self.manifest(id), Ok)
+        self.remembered(id).map_or_else(|| self.manifest(id), Ok)
+    }
+
+    /// The same, but one that is large comes from memory only if the best place has an object of its size. That takes one round
+    /// trip, where reading 6,000 writers takes several.
+    pub fn present_manifest(&self, id: Hash) -> Result<Manifest> {
+        let is_there = |known: &Manifest| {
+            known.bytes().len() >= LARGE_MANIFEST_BYTES
+                && self.best_first()[0].touch(id, known.bytes().len() as u64).is_ok()
+        };
+        self.remembered(id).filter(is_there).map_or_else(|| self.manifest(id), Ok)
+    }
+
+    fn remembered(&self, id: Hash) -> Option<Manifest> {
+        self.recent.lock().iter().find(|known| known.id() == id).cloned()
     }
 
     /// It keeps those of the latest eras, on which the next ones build.

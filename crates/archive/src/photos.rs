@@ -4,9 +4,12 @@ use crate::place::Watched;
 use crate::{Archive, Error, Manifest, Result};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 use twinlaw_history::{Domain, FleetId, Hash, PhotoId};
 
 const LOOKS_AT_ONCE: usize = 1_024;
+/// For each place. Each is in memory twice meanwhile.
+const SECURED_AT_ONCE: usize = 4;
 
 fn name_of(id: PhotoId) -> String {
     format!("photos/{id:.2}/{id}")
@@ -33,14 +36,12 @@ impl Watched {
     }
 
     /// Gives the place the photo, unless it has a sound copy. False if it has none, and `source` has none either.
-    fn secure_photo(&self, id: PhotoId, known: &mut Option<Bytes>, source: impl Fn() -> Option<Bytes>) -> Result<bool> {
-        if let Some(bytes) = Error::unless_lost(self.photo(id, known.as_ref()))? {
-            *known = Some(bytes);
+    fn secure_photo(&self, id: PhotoId, source: impl Fn() -> Option<Bytes>) -> Result<bool> {
+        match Error::unless_lost(self.photo(id, None))? {
             // A write that failed half way reads back too.
-            return self.settle(&name_of(id)).map(|()| true);
+            Some(_) => self.settle(&name_of(id)).map(|()| true),
+            None => source().map_or(Ok(false), |bytes| self.put_photo(id, &bytes).map(|()| true)),
         }
-        *known = known.take().or_else(source);
-        known.as_ref().map_or(Ok(false), |bytes| self.put_photo(id, bytes).map(|()| true))
     }
 }
 
@@ -76,29 +77,42 @@ impl Archive {
         &self,
         (fleet, copies_min): (FleetId, usize),
         photos: &[PhotoId],
-        source: impl Fn(PhotoId) -> Option<Bytes>,
+        source: impl Fn(PhotoId) -> Option<Bytes> + Sync,
     ) -> SecuredPhotos {
         let (mut places, mut failure) = (BTreeMap::new(), None);
-        for (index, watched) in self.places.iter().enumerate() {
-            match self.place_id(index, fleet, None) {
+        for (index, id) in
+            self.at_once(self.places.len(), |index| self.place_id(index, fleet, None)).into_iter().enumerate()
+        {
+            match id {
                 Ok(Some(id)) => _ = places.entry(id).or_insert(index),
-                Ok(None) => failure = Some(format!("the archive {} has no sound file `id`", watched.place)),
+                Ok(None) => failure = Some(format!("the archive {} has no sound file `id`", self.places[index].place)),
                 Err(error) => failure = Some(error.to_string()),
             }
         }
         if places.len() < copies_min {
             failure.get_or_insert_with(|| format!("there are fewer than {copies_min} different archives"));
         }
-        let (mut known, mut copies) = (vec![None; photos.len()], vec![0; photos.len()]);
-        for (place_id, index) in places {
-            let watched = &self.places[index];
-            let secure = |(id, known): (&PhotoId, _)| watched.secure_photo(*id, known, || source(*id));
-            let are_there = photos.iter().zip(&mut known).map(secure).collect::<Result<Vec<_>>>();
-            let are_there =
-                are_there.and_then(|are_there| match self.place_id(index, fleet, None)? == Some(place_id) {
-                    true => Ok(are_there),
-                    false => Err(Error::Changed { place: watched.place.to_string() }),
-                });
+        let (places, known) = (Vec::from_iter(places), Vec::from_iter(photos.iter().map(|_| OnceLock::new())));
+        let secure_at = |(place_id, index): (Hash, usize)| {
+            let (watched, mut are_there) = (&self.places[index], Vec::new());
+            let secure = |at: usize| {
+                let read =
+                    || known[at].get_or_init(|| source(photos[at]).or_else(|| self.photo(photos[at]).ok()?)).clone();
+                watched.secure_photo(photos[at], read)
+            };
+            for first in (0..photos.len()).step_by(SECURED_AT_ONCE) {
+                let count = SECURED_AT_ONCE.min(photos.len() - first);
+                self.at_once(count, |at| secure(first + at))
+                    .into_iter()
+                    .try_for_each(|it| it.map(|it| are_there.push(it)))?;
+            }
+            match self.place_id(index, fleet, None)? == Some(place_id) {
+                true => Ok(are_there),
+                false => Err(Error::Changed { place: watched.place.to_string() }),
+            }
+        };
+        let mut copies = vec![0; photos.len()];
+        for are_there in self.at_once(places.len(), |at| secure_at(places[at])) {
             match are_there {
                 Ok(are_there) => copies.iter_mut().zip(are_there).for_each(|(sum, is)| *sum += usize::from(is)),
                 Err(error) => failure = Some(error.to_string()),
@@ -115,10 +129,13 @@ impl Archive {
         for photos in era.photos().chunks(LOOKS_AT_ONCE) {
             self.require_wanted()?;
             let looks = watched.place.get_ranges(&Vec::from_iter(photos.iter().map(|id| (name_of(*id), 0..1))));
-            for (_, id) in photos.iter().enumerate().filter(|(at, _)| !matches!(looks.get(*at), Some(Ok(_)))) {
-                if Error::unless_lost(watched.photo(*id, None))?.is_none() {
-                    self.photo(*id)?.map_or(Ok(()), |bytes| watched.put_photo(*id, &bytes))?;
-                }
+            let unseen = photos.iter().enumerate().filter(|(at, _)| !matches!(looks.get(*at), Some(Ok(_))));
+            let fill = |id: PhotoId| match Error::unless_lost(watched.photo(id, None))? {
+                Some(_) => Ok(()),
+                None => self.photo(id)?.map_or(Ok(()), |bytes| watched.put_photo(id, &bytes)),
+            };
+            for some in Vec::from_iter(unseen.map(|(_, id)| *id)).chunks(SECURED_AT_ONCE) {
+                self.at_once(some.len(), |at| fill(some[at])).into_iter().collect::<Result<()>>()?;
             }
         }
         Ok(())

@@ -8,7 +8,8 @@ use crate::{Archive, Certificate, Depth, EraId, Error, Line, Record, Result, Sea
 use twinlaw_history::FleetId;
 use twinlaw_history::cbor::Codec;
 
-/// A write that has just failed may have left other bytes. Older copies are looked at only for their size.
+/// A write that has just failed may have left other bytes. Older copies are looked at only for their size, and so are those
+/// that this plant read back as it signed their era.
 const READ_ERAS: u32 = 8;
 /// No fleet has so many splits.
 const LINES_MAX: u32 = 10_000;
@@ -67,7 +68,8 @@ impl Archive {
                 Err(error) if self.accepts_loss && error.is_bad_copy() => continue,
                 era => era?,
             };
-            place.secure_from(Some(self), &era, if last - number < READ_ERAS { Depth::Bytes } else { Depth::Size })?;
+            let is_unread = last - number < READ_ERAS && !self.places[index].take_read_back(era.id());
+            place.secure_from(Some(self), &era, if is_unread { Depth::Bytes } else { Depth::Size })?;
             self.fill_photos(index, &era)?;
             if number < last
                 && number - kept >= eras_max

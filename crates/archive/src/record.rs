@@ -11,8 +11,6 @@ pub(crate) const LINES: &str = "lines";
 pub(crate) const LATEST: &str = "eras/latest";
 /// Eras that come quickly may get no certificate of their own. So many are tried in a place that cannot be listed.
 const FIRST_ERAS: u32 = 8;
-/// A survey looks past so many lost files of rival lines.
-const LOST_LINES_MAX: u32 = 1;
 
 pub(crate) fn era_name(number: u32) -> String {
     format!("{ERAS}/{number:010}")
@@ -136,25 +134,43 @@ impl Archive {
 
     /// Reads the record of one place. It writes nothing.
     pub fn survey(&self, index: usize, fleet: FleetId, search: Search) -> Result<Record> {
-        let label = self.label(index, fleet, None)?;
+        let labelled = || {
+            let label = self.label(index, fleet, None)?;
+            Ok((label, label.map(|_| self.address(index)).transpose()?))
+        };
+        let others = || self.both(|| self.addresses(index), || self.filed(index, LATEST, fleet));
+        let ((label, address), (listed, latest)) = self.both(labelled, others)?;
         let (id, is_stand_in) = (label.map(|it| it.id), label.is_some_and(|it| it.is_stand_in));
-        let (address, listed) = (id.map(|_| self.address(index)).transpose()?, self.addresses(index)?);
-        let mut record = Record { id, is_stand_in, address, listed, ..Record::default() };
-        self.read_eras(index, fleet, search, &mut record)?;
-        let (mut number, mut last) = (0, 0);
-        while number <= last + LOST_LINES_MAX {
-            number += 1;
-            match self.filed(index, &line_name(number), fleet)? {
-                Filed::Absent => continue,
+        let record = Record { id, is_stand_in, address, listed, ..Record::default() };
+        // A rival line gets its file before it loses `eras/latest`, so those files are read after that one.
+        let eras = || self.read_eras(index, fleet, (search, &latest), record.clone());
+        let (mut record, lines) = self.both(eras, || self.read_lines(index, fleet))?;
+        for (number, filed) in (1..).zip(lines) {
+            match filed {
+                Filed::Absent => {}
                 Filed::Damaged => record.note_damage(line_name(number), record.eras().max(1)),
                 Filed::Sound(tip) => record.certificates.push((line_name(number), tip)),
             }
-            last = number;
         }
         if record.certificates.is_empty() {
             self.require_id(index, fleet, record.id)?;
         }
         Ok(record)
+    }
+
+    /// The files of rival lines, from the first on.
+    fn read_lines(&self, index: usize, fleet: FleetId) -> Result<Vec<Filed>> {
+        let mut lines = Vec::new();
+        while !matches!(lines[..], [.., Filed::Absent, Filed::Absent]) {
+            let read = |step: usize| self.filed(index, &line_name((lines.len() + step) as u32), fleet);
+            // A survey looks past one lost file.
+            let more = match lines.last() {
+                Some(Filed::Absent) => vec![read(1)?],
+                _ => <[_; 2]>::from(self.both(|| read(1), || read(2))?).into(),
+            };
+            lines.extend(more);
+        }
+        Ok(lines)
     }
 
     /// A share may be mounted, or taken away, between any two requests.
@@ -163,13 +179,21 @@ impl Archive {
         if is_same { Ok(()) } else { Err(Error::Changed { place: self.places[index].place.to_string() }) }
     }
 
-    fn read_eras(&self, index: usize, fleet: FleetId, search: Search, record: &mut Record) -> Result<()> {
-        match self.filed(index, LATEST, fleet)? {
+    /// Adds the numbered certificates that go on from what the place has as `eras/latest`.
+    fn read_eras(
+        &self,
+        index: usize,
+        fleet: FleetId,
+        (search, latest): (Search, &Filed),
+        mut whole: Record,
+    ) -> Result<Record> {
+        let record = &mut whole;
+        match latest {
             Filed::Absent => {}
             Filed::Damaged => record.damaged.push(LATEST.to_owned()),
             Filed::Sound(latest) => {
                 record.announced = Some(latest.era);
-                record.certificates.push((LATEST.to_owned(), latest));
+                record.certificates.push((LATEST.to_owned(), latest.clone()));
             }
         }
         // Gives whether the place has that file, and whether it is sound.
@@ -204,7 +228,7 @@ impl Archive {
         if is_guess && (last > 0 || !record.damaged.is_empty()) {
             record.doubt = Some((last.max(1), format!("it has no sound file {LATEST}, and refuses to list {ERAS}/")));
         }
-        Ok(())
+        Ok(whole)
     }
 
     /// The numbers of a place's later certificates, ascending. None if it does not list them.

@@ -16,9 +16,10 @@ impl Archive {
     pub fn spot_check(&self, manifest: &Manifest, choice: u64) {
         let objects = Vec::from_iter(manifest.objects());
         let (object, _) = objects[(choice % objects.len() as u64) as usize];
-        for place in &self.places {
+        self.at_once(self.places.len(), |index| {
+            let place = &self.places[index];
             place.get(object).err().inspect(|error| place.suspect(object, error));
-        }
+        });
     }
 
     /// Mends a few of the bad copies that have been noted, and gives each that it did with its place.

@@ -1,30 +1,49 @@
-//! Putting objects into places. A place may be far away, so an era's objects wait for each other, and go to all places at once.
+//! Putting objects into places. A place may be far away, so an era's objects go to all places while the next ones are being made.
 
 use crate::block::hash;
-use crate::place::{Watched, name_of};
+use crate::overlap::Begun;
+use crate::place::name_of;
 use crate::{Archive, Error, Manifest, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use twinlaw_history::Hash;
 
-/// Objects wait in memory until they are this large together.
-const WAITING_BYTES_MAX: usize = 24 << 20;
-const AT_ONCE_MAX: usize = 32;
+/// The objects that are under way stay in memory, and so do their copies as those are read back.
+const UNDER_WAY_BYTES_MAX: usize = 16 << 20;
+/// Each has a thread for each place.
+const UNDER_WAY_MAX: usize = 16;
 
 /// Objects, with their sizes in bytes.
 pub(crate) type Objects = BTreeMap<Hash, u64>;
+
+/// The indexes of the places that have not given an object back, although enough others have.
+type Lacking = Vec<usize>;
 
 /// The objects of one era.
 #[derive(Default)]
 pub(crate) struct Uploads {
     all: Objects,
-    waiting: Vec<(Hash, Bytes)>,
-    waiting_bytes: usize,
+    /// The oldest first, each with its size in bytes.
+    under_way: VecDeque<(usize, Begun<Result<Lacking>>)>,
+    under_way_bytes: usize,
+    lacking: BTreeSet<usize>,
     /// If it is set, no other object is written.
     expected: Option<Objects>,
+}
+
+impl Uploads {
+    /// Waits for the oldest objects, until no more than so many are under way.
+    fn wait_until(&mut self, count: usize, size_bytes: usize) -> Result<()> {
+        while (self.under_way.len() > count || self.under_way_bytes > size_bytes)
+            && let Some((own_bytes, upload)) = self.under_way.pop_front()
+        {
+            self.under_way_bytes -= own_bytes;
+            self.lacking.extend(upload.wait()?);
+        }
+        Ok(())
+    }
 }
 
 impl Archive {
@@ -40,8 +59,17 @@ impl Archive {
     /// Returns once enough places have each object that has been put through it.
     pub(crate) fn written(&self) -> Result<Objects> {
         let mut uploads = self.uploads.as_ref().expect("it notes them").lock();
-        uploads.waiting_bytes = 0;
-        self.put_all(&std::mem::take(&mut uploads.waiting)).map(|()| uploads.all.clone())
+        uploads.wait_until(0, 0).map(|()| uploads.all.clone())
+    }
+
+    /// Puts the manifest of all that has been [written](Archive::written), and waits for that too.
+    pub(crate) fn end_era(&self, manifest: &Manifest) -> Result<()> {
+        self.put(manifest.bytes().clone()).and_then(|_| self.written())?;
+        let uploads = self.uploads.as_ref().expect("it notes them").lock();
+        let whole = self.places.iter().enumerate().filter(|(index, _)| !uploads.lacking.contains(index));
+        whole.for_each(|(_, place)| place.note_read_back(manifest.id()));
+        self.remember(manifest);
+        Ok(())
     }
 
     /// Unless it is [noting](Archive::noting), this returns once enough places have the very bytes durably, and have given them
@@ -50,62 +78,36 @@ impl Archive {
         self.require_wanted()?;
         let (object, size_bytes) = (hash(&bytes), bytes.len());
         let Some(mut uploads) = self.uploads.as_ref().map(|uploads| uploads.lock()) else {
-            return self.put_all(&[(object, bytes)]).map(|()| object);
+            return self.put_everywhere(object, &bytes).map(|_| object);
         };
         if uploads.expected.as_ref().is_some_and(|expected| !expected.contains_key(&object)) {
             return Err(Error::Differs);
         }
         if uploads.all.insert(object, size_bytes as u64).is_none() {
-            uploads.waiting.push((object, bytes));
-            uploads.waiting_bytes += size_bytes;
-        }
-        if uploads.waiting_bytes >= WAITING_BYTES_MAX {
-            drop(uploads);
-            self.written()?;
+            let count_max = if self.takes_calls_at_once() { UNDER_WAY_MAX - 1 } else { usize::MAX };
+            uploads.wait_until(count_max, UNDER_WAY_BYTES_MAX.saturating_sub(size_bytes))?;
+            let mut archive = self.clone();
+            archive.uploads = None;
+            uploads.under_way.push_back((size_bytes, self.begin(move || archive.put_everywhere(object, &bytes))));
+            uploads.under_way_bytes += size_bytes;
         }
         Ok(object)
     }
 
-    fn takes_calls_at_once(&self) -> bool {
-        self.places.iter().all(|watched| watched.place.takes_calls_at_once())
-    }
-
-    /// Does `work` for each index below `count`, all at once if the places allow that. The results are in the order of their indexes.
-    pub fn at_once<T: Send>(&self, count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
-        if self.takes_calls_at_once() { at_once(count, work) } else { (0..count).map(work).collect() }
-    }
-
-    fn put_all(&self, objects: &[(Hash, Bytes)]) -> Result<()> {
-        let put = |(object, bytes): &(Hash, Bytes), place: &Watched| {
+    fn put_everywhere(&self, object: Hash, bytes: &Bytes) -> Result<Lacking> {
+        let outcomes = self.at_once(self.places.len(), |index| {
             self.require_wanted()?;
-            let kept = place.read_back(*object, bytes).and_then(|()| place.settle(&name_of(*object)));
-            kept.or_else(|_| place.put(*object, bytes))
-        };
-        let places = self.places.len();
-        if !self.takes_calls_at_once() {
-            return (objects.iter())
-                .try_for_each(|it| self.require_enough(self.places.iter().map(|place| put(it, place))).map(drop));
-        }
-        let put = |index: usize| put(&objects[index / places], &self.places[index % places]);
-        let mut outcomes = at_once(objects.len() * places, put).into_iter();
-        objects.iter().try_for_each(|_| self.require_enough(outcomes.by_ref().take(places)).map(drop))
+            let place = &self.places[index];
+            let name = name_of(object);
+            match place.find(&name).is_ok_and(|found| found.as_ref() == Some(bytes)) && place.settle(&name).is_ok() {
+                true => {
+                    place.bad.lock().remove(&object);
+                    Ok(())
+                }
+                false => place.put(object, bytes),
+            }
+        });
+        let lacking = (0..outcomes.len()).filter(|index| outcomes[*index].is_err()).collect();
+        self.require_enough(outcomes.into_iter()).map(|_| lacking)
     }
-}
-
-/// Does `work` for each index below `count`, on several threads. The results are in the order of their indexes.
-fn at_once<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
-    let next = AtomicUsize::new(0);
-    let take_turns = || {
-        let indexes = std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|index| *index < count);
-        Vec::from_iter(indexes.map(|index| (index, work(index))))
-    };
-    let mut results = std::thread::scope(|scope| {
-        // If no further thread can be had, this one does more.
-        let spawn = |_| std::thread::Builder::new().name("era-request".into()).spawn_scoped(scope, take_turns).ok();
-        let (helpers, mut results) = (Vec::from_iter((1..count.min(AT_ONCE_MAX)).map_while(spawn)), take_turns());
-        results.extend(helpers.into_iter().flat_map(|helper| helper.join().expect("a request does not panic")));
-        results
-    });
-    results.sort_unstable_by_key(|(index, _)| *index);
-    results.into_iter().map(|(_, result)| result).collect()
 }

@@ -1,13 +1,14 @@
 //! A volume: an era's packs as they travel, in a causal order. All else in the archive can be made again from volumes.
 
 use crate::block::{self, Block, BlockRef, kind};
+use crate::overlap::Begun;
 use crate::{Archive, Blocks, Eras, Manifest, Result};
 use bytes::Bytes;
 use std::sync::Arc;
-use twinlaw_history::Hash;
+use twinlaw_history::{FleetId, Hash};
 
 /// About this much of a volume is asked for at once.
-const AHEAD_BYTES: u64 = 8 << 20;
+const AHEAD_BYTES: u64 = 4 << 20;
 
 /// One block of a volume.
 pub(crate) struct Packs(pub Vec<Bytes>);
@@ -31,37 +32,55 @@ impl Packs {
     }
 }
 
+/// Reads an era's volume, one batch ahead of its caller.
+struct Volume {
+    archive: Archive,
+    manifest: Manifest,
+    /// The blocks that have yet to be asked for, once they have been listed.
+    ahead: Option<Vec<BlockRef>>,
+    next: Option<Begun<Result<Vec<Bytes>>>>,
+}
+
+impl Volume {
+    /// None if no block is left.
+    fn next_packs(&mut self) -> Result<Option<Vec<Bytes>>> {
+        if self.ahead.is_none() {
+            let blocks = Arc::new(Blocks::new(self.manifest.fleet(), 0, 0));
+            let eras = Eras::new(self.manifest.clone(), blocks.clone());
+            self.ahead = Some(blocks.warm(&self.archive, || eras.volume(self.manifest.era()))?);
+            self.next = self.ask();
+        }
+        let after = self.ask();
+        std::mem::replace(&mut self.next, after).map(Begun::wait).transpose()
+    }
+
+    fn ask(&mut self) -> Option<Begun<Result<Vec<Bytes>>>> {
+        let ahead = self.ahead.as_mut().filter(|ahead| !ahead.is_empty())?;
+        let wanted = Vec::from_iter(ahead.drain(..block::count_within(ahead.iter(), AHEAD_BYTES)));
+        let (archive, fleet) = (self.archive.clone(), self.manifest.fleet());
+        Some(self.archive.begin(move || archive.packs_in(&wanted, fleet)))
+    }
+}
+
 impl Archive {
     /// The packs of this manifest's own era, in their order. It uses no plant's cache, and ends after an error.
     pub fn volume(&self, manifest: &Manifest) -> impl Iterator<Item = Result<Bytes>> + Send + use<> {
-        let (archive, manifest, mut ahead) = (self.clone(), manifest.clone(), None);
-        let batches = std::iter::from_fn(move || {
-            let batch = archive.next_packs(&manifest, &mut ahead).inspect_err(|_| ahead = Some(Vec::new()));
-            batch.transpose()
-        });
+        let mut volume = Some(Volume { archive: self.clone(), manifest: manifest.clone(), ahead: None, next: None });
+        let batches =
+            std::iter::from_fn(move || volume.as_mut()?.next_packs().inspect_err(|_| volume = None).transpose());
         batches.flat_map(|batch| match batch {
             Ok(packs) => Vec::from_iter(packs.into_iter().map(Ok)),
             Err(error) => vec![Err(error)],
         })
     }
 
-    /// `ahead` has the volume's blocks that have yet to be read, once they have been listed. None if none is left.
-    fn next_packs(&self, manifest: &Manifest, ahead: &mut Option<Vec<BlockRef>>) -> Result<Option<Vec<Bytes>>> {
-        let ahead = match ahead {
-            Some(ahead) => ahead,
-            None => {
-                let blocks = Arc::new(Blocks::new(manifest.fleet(), 0, 0));
-                let eras = Eras::new(manifest.clone(), blocks.clone());
-                ahead.insert(blocks.warm(self, || eras.volume(manifest.era()))?)
-            }
-        };
-        let wanted = Vec::from_iter(ahead.drain(..block::count_within(ahead.iter(), AHEAD_BYTES)));
-        let ((found, outcome), mut packs) = (self.read(&wanted), Vec::new());
+    fn packs_in(&self, wanted: &[BlockRef], fleet: FleetId) -> Result<Vec<Bytes>> {
+        let ((found, outcome), mut packs) = (self.read(wanted), Vec::new());
         outcome?;
-        for block in &wanted {
-            packs.extend_from_slice(&Block::parse(&found[block], manifest.fleet())?.packs()?.0);
+        for block in wanted {
+            packs.extend_from_slice(&Block::parse(&found[block], fleet)?.packs()?.0);
         }
-        Ok((!wanted.is_empty()).then_some(packs))
+        Ok(packs)
     }
 
     /// Leaves some packs for the plant that writes the next era. `suffix` has each behind its length.

@@ -349,10 +349,7 @@ impl<'a> EraWriter<'a> {
         let content = Content { fleet, era, previous, shape, spans, merging, standing, objects };
         let manifest = Manifest::new(content, self.format, adopted, Vec::from_iter(self.photos));
         let manifest = self.original.iter().fold(manifest, |own, original| original.manifest(own));
-        self.archive.put(manifest.bytes().clone())?;
-        self.archive.written()?;
-        self.archive.remember(&manifest);
-        Ok(manifest)
+        self.archive.end_era(&manifest).map(|()| manifest)
     }
 
     /// Eight spans of one size are merged once a ninth comes, so the newest eras, which most look-ups need, stay in small
@@ -374,8 +371,8 @@ impl<'a> EraWriter<'a> {
                 let writer = so_far.iter().try_fold(writer, |writer, span| writer.resume(root(**span)))?;
                 table::merge(writer, inputs.iter().copied().map(root), combine, step_bytes)
             };
-            let (directory, has_all_rows) = step(|it| it.directory, rows::combine)?;
-            let (names, has_all_names) = step(|it| it.names, names::union)?;
+            let ((names, has_all_names), (directory, has_all_rows)) =
+                self.archive.both(|| step(|it| it.names, names::union), || step(|it| it.directory, rows::combine))?;
             let merged = Span { first_era, last_era, directory, names };
             match has_all_rows && has_all_names {
                 true => drop(spans.splice(first..first + FAN_IN, [merged])),

@@ -241,6 +241,54 @@ fn a_place_gets_a_certificate_only_after_all_that_it_certifies() {
 }
 
 #[test]
+fn places_that_take_calls_at_once_get_the_same_eras_certificates_and_photos() {
+    let photos = Vec::from_iter((0..9).map(|byte| bytes::Bytes::from(vec![byte; 9])));
+    let ids = Vec::from_iter(photos.iter().map(|photo| PhotoId(Domain::Photo.hash(photo))));
+    let fill = |is_at_once: bool| {
+        let places = [1, 2].map(|seed| Arc::new(MemoryPlace::new(seed)));
+        places.iter().filter(|_| is_at_once).for_each(|place| place.take_calls_at_once());
+        let archive = Archive::new(vec![places[0].clone(), places[1].clone()]);
+        (0..2).for_each(|index| _ = archive.place_id(index, root().fleet(), Some(Hash([index as u8; 32]))).unwrap());
+        let mut line =
+            Line::new(Shape { node_bytes: 100, page_bytes: 100, volume_block_bytes: 100, object_bytes: 100 });
+        for _ in 0..20 {
+            let era = line.add(&archive);
+            assert_eq!(write_again(&archive, &era, &volume(&archive, &era)).unwrap().id(), era.id());
+            (0..2).for_each(|index| assert_eq!(publish(&archive, index, &era, 9).unwrap(), era.era()));
+        }
+        let source = |id| ids.iter().position(|it| *it == id).map(|at| photos[at].clone());
+        assert_eq!(archive.secure_photos((root().fleet(), 2), &ids, source).secured, ids);
+        let records = [0, 1].map(|index| record(&archive, index).certificates);
+        places[1].set_full(true);
+        let mut era = EraWriter::new(&archive, root().fleet(), line.manifest.as_ref(), line.shape, line.format);
+        let pack = line.tablet.seal([]);
+        assert!(era.push(&pack, 0).and_then(|()| era.finish(Standing::default())).is_err());
+        (places[1].objects(), records)
+    };
+    assert!(fill(true) == fill(false));
+}
+
+#[test]
+fn a_signer_reads_its_era_again_for_the_certificate_only_where_its_write_failed() {
+    let places = [1, 2].map(|seed| Arc::new(MemoryPlace::new(seed)));
+    let (both, mut line) = (Archive::new(vec![places[0].clone(), places[1].clone()]), Line::new(Shape::default()));
+    places[1].set_faults(&[Fault::Flip], 1.0);
+    let era = line.add(&both.among(&[0, 1], 1));
+    places[1].set_faults(&[], 0.0);
+    assert_eq!(both.faults(&era).count(), era.objects().count());
+    (0..2).for_each(|index| _ = publish(&both, index, &era, 9).unwrap());
+    assert_eq!(both.faults(&era).count(), 0);
+
+    let (era, stranger) = (line.add(&both), Archive::new(vec![places[1].clone()]));
+    let trips = [(&both, 0), (&stranger, 1)].map(|(archive, index)| {
+        let before = places[index].round_trips();
+        publish(archive, 0, &era, 9).unwrap();
+        places[index].round_trips() - before
+    });
+    assert_eq!(trips[1] - trips[0], era.objects().count() as u64 - 1, "one look at all the sizes is enough");
+}
+
+#[test]
 fn a_place_that_is_put_back_after_its_survey_gets_no_certificate() {
     let places = [1, 2].map(|seed| Arc::new(MemoryPlace::new(seed)));
     let (both, mut line) = (Archive::new(vec![places[0].clone(), places[1].clone()]), Line::new(Shape::default()));

@@ -7,9 +7,11 @@ use futures_util::{StreamExt, future::join_all};
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, PutMode};
+use parking_lot::Mutex;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 use twinlaw_archive::{LABEL, OBJECT_BYTES_MAX, Place};
@@ -19,6 +21,8 @@ const RANGES_AT_ONCE: usize = 128;
 const FEW_RANGES: usize = 4;
 /// An object that is only there to be refused a second time.
 const TRIAL: &str = "trial";
+/// A server that has passed is tried again after this long. One may lock that object, and then plants wait for each other.
+const TRIALS_APART: Duration = Duration::from_secs(600);
 const CAUSE_CHARS_MAX: usize = 400;
 
 pub(crate) struct Bucket {
@@ -27,6 +31,8 @@ pub(crate) struct Bucket {
     client: AmazonS3,
     turns: Semaphore,
     arrived_bytes: AtomicU64,
+    /// When the server last refused the [`TRIAL`].
+    tried_at: Mutex<Option<Instant>>,
 }
 
 impl Bucket {
@@ -41,7 +47,14 @@ impl Bucket {
         let prefix = Path::parse(prefix).map_err(|_| Error::Name)?;
         let client = Settings::new(environment, group).client(bucket)?;
         let name = format!("s3://{}{}", path.trim_end_matches('/'), &text[path.len()..]);
-        Ok(Bucket { name, prefix, client, turns: Semaphore::new(RANGES_AT_ONCE), arrived_bytes: 0.into() })
+        Ok(Bucket {
+            name,
+            prefix,
+            client,
+            turns: Semaphore::new(RANGES_AT_ONCE),
+            arrived_bytes: 0.into(),
+            tried_at: None.into(),
+        })
     }
 
     fn path(&self, name: &str) -> Path {
@@ -116,13 +129,16 @@ impl Place for Bucket {
         self.write(name, bytes, PutMode::Overwrite).map(drop)
     }
 
-    /// Some servers take the condition and ignore it, so each call tries that first.
+    /// Some servers take the condition and ignore it, so it tries that first.
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
         let is_accepted = || self.write(TRIAL, Bytes::from_static(b"written once\n"), PutMode::Create);
-        if is_accepted()? && is_accepted()? {
-            let why =
-                "its server ignores If-None-Match, so it cannot settle a race: use one that has conditional writes";
-            return Err(io::Error::new(ErrorKind::Unsupported, why));
+        if self.tried_at.lock().is_none_or(|at| at.elapsed() >= TRIALS_APART) {
+            if is_accepted()? && is_accepted()? {
+                let why =
+                    "its server ignores If-None-Match, so it cannot settle a race: use one that has conditional writes";
+                return Err(io::Error::new(ErrorKind::Unsupported, why));
+            }
+            *self.tried_at.lock() = Some(Instant::now());
         }
         self.write(name, bytes, PutMode::Create)
     }

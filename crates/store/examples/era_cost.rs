@@ -1,15 +1,19 @@
 //! Archives a stopped plant's log into memory, and prints the processor time that it takes to write, attest and read eras.
 //!
-//! `era_cost DATA/store FLEET_ID FORMAT ERA_MIB log|scratch`. The last word says what checks the eras. The plant must have no floor,
-//! and its folder is not changed.
+//! `era_cost DATA/store FLEET_ID FORMAT ERA_MIB log|scratch EARLIER_ENTRIES`. The fifth word says what checks the eras. Those that
+//! begin among the earlier entries do not count. The plant must have no floor, and its folder is not changed.
+//!
+//! Rates are scaled to the reference fleet's. `journal/cheaper-eras.md` has the command that makes a log of that shape.
 
 use std::sync::Arc;
 use std::time::Instant;
 use twinlaw_archive::{Archive, Blocks, Eras, Format, Manifest, MemoryPlace, Proofs};
 use twinlaw_history::{Height, Pack};
-use twinlaw_store::{MemoryDisk, NewEra, Options, Overlay, RealDisk, Snapshot, Source, Store};
+use twinlaw_store::{LogPosition, MemoryDisk, NewEra, Options, Overlay, RealDisk, Snapshot, Source, Store};
 
 type Outcome<T = ()> = Result<T, Box<dyn std::error::Error>>;
+
+const REFERENCE_ENTRIES_PER_S: f64 = 268_000.0;
 
 /// Of this thread, which does all the work.
 fn cpu_s() -> f64 {
@@ -19,12 +23,15 @@ fn cpu_s() -> f64 {
 
 fn main() -> Outcome {
     let args = Vec::from_iter(std::env::args().skip(1));
-    let [folder, fleet, format, era_mib, checker] = &args[..] else { return Err("see the top of its source".into()) };
+    let [folder, fleet, format, era_mib, checker, earlier_entries] = &args[..] else {
+        return Err("see the top of its source".into());
+    };
     let options = Options { has_heads: false, archive_disk_bytes: 0, ..Options::plant(fleet.parse()?, 1) };
     let disk = Overlay::new(Arc::new(RealDisk::open(folder.as_ref())?));
     let (held, began) = (Store::open(Arc::new(disk), options.clone())?.snapshot(), Instant::now());
     let (place, format) = (Arc::new(MemoryPlace::new(1)), if format == "3" { Format::Third } else { Format::Second });
     let (archive, mut last, mut spent_s) = (Archive::new(vec![place.clone()]), None::<Manifest>, [0.0; 2]);
+    let (mut uncounted, mut eras) = ((0, LogPosition(0), place.objects()), 0);
     loop {
         let new_era = |source| NewEra {
             archive: &archive,
@@ -40,20 +47,31 @@ fn main() -> Outcome {
         if comparison.first_sealed() == held.position() {
             break;
         }
-        let packs = comparison.lacked(comparison.first_sealed()..held.position()).map(|pack| Ok(pack?.1));
+        let packs = || comparison.lacked(comparison.first_sealed()..held.position()).map(|pack| Ok(pack?.1));
         let (era, written_s) = (new_era(Source::Own).write_up_to(era_mib.parse::<u64>()? << 20, packs)?, cpu_s());
         assert_eq!(new_era(Source::Peer).write_again(&era)?.id(), era.id());
-        spent_s = [spent_s[0] + written_s - before_s, spent_s[1] + cpu_s() - written_s];
+        if last.as_ref().map_or(0, |it| it.standing().entries) < earlier_entries.parse()? {
+            uncounted = (era.standing().entries, held.compare(&archive, Some(&era))?.first_sealed(), place.objects());
+        } else {
+            (spent_s, eras) = ([spent_s[0] + written_s - before_s, spent_s[1] + cpu_s() - written_s], eras + 1);
+        }
         last = Some(era);
     }
-    let (last, [writer_s, attester_s]) = (last.ok_or("the log is empty")?, spent_s);
-    let size_mb = |kinds: &[u8]| {
-        place.objects().values().filter(|it| kinds.contains(&it[0])).map(|it| it.len() as f64 / 1e6).sum::<f64>()
+    let (last, (entries, position, objects)) = (last.ok_or("the log is empty")?, uncounted);
+    let reference_s = (held.entries() - entries) as f64 / REFERENCE_ENTRIES_PER_S;
+    let rate_mb_s = |kinds: &[u8]| {
+        let new =
+            place.objects().into_iter().filter(|(name, it)| !objects.contains_key(name) && kinds.contains(&it[0]));
+        new.map(|(_, it)| it.len() as f64 / 1e6).sum::<f64>() / reference_s
     };
-    println!("{} entries, {:.0} MB of log, {} eras", held.entries(), held.log_bytes() as f64 / 1e6, last.era());
-    println!("writer {writer_s:.2} s, attester {attester_s:.2} s, in {:.1?}", began.elapsed());
-    let [volumes, books, tables] = [&b"vs"[..], b"bp", b"lim"].map(size_mb);
-    println!("MB: volumes {volumes:.0}, books {books:.0}, tables {tables:.0}");
+    let [writer, attester] = spent_s.map(|spent_s| spent_s / reference_s);
+    println!("{eras} eras for {reference_s:.1} s of the reference fleet, in {:.1?}", began.elapsed());
+    println!("cores: writer {writer:.3}, attester {attester:.3}");
+    let [volumes, books, tables, manifests] = [&b"vs"[..], b"bp", b"li", b"m"].map(rate_mb_s);
+    let log = (held.position().0 - position.0) as f64 / 1e6 / reference_s;
+    println!(
+        "MB/s: log {log:.2}, volumes {volumes:.2}, books {books:.2}, tables {tables:.2}, manifests {manifests:.2}"
+    );
     read_lanes(&held, &archive, &last)
 }
 

@@ -34,6 +34,7 @@ struct Content {
     unsynced: BTreeSet<String>,
     do_syncs_fail: bool,
     is_full: bool,
+    takes_calls_at_once: bool,
     rng: Rng,
     faults: (Vec<Fault>, f64),
     reads: u64,
@@ -44,7 +45,22 @@ impl MemoryPlace {
     pub fn new(seed: u64) -> MemoryPlace {
         let (objects, unsynced, do_syncs_fail, is_full, faults, reads, round_trips) = Default::default();
         let rng = Rng::with_seed(seed);
-        MemoryPlace(Mutex::new(Content { objects, unsynced, do_syncs_fail, is_full, rng, faults, reads, round_trips }))
+        MemoryPlace(Mutex::new(Content {
+            objects,
+            unsynced,
+            do_syncs_fail,
+            is_full,
+            takes_calls_at_once: false,
+            rng,
+            faults,
+            reads,
+            round_trips,
+        }))
+    }
+
+    /// From now on it gets calls from several threads, as a real place does. Its faults then follow from no seed.
+    pub fn take_calls_at_once(&self) {
+        self.0.lock().takes_calls_at_once = true;
     }
 
     /// While that is so, each write fails after its object has got its name.
@@ -149,6 +165,10 @@ impl Content {
 }
 
 impl Place for MemoryPlace {
+    fn takes_calls_at_once(&self) -> bool {
+        self.0.lock().takes_calls_at_once
+    }
+
     fn get(&self, name: &str) -> io::Result<Bytes> {
         let mut content = self.0.lock();
         content.round_trips += 1;

@@ -16,6 +16,8 @@ use twinlaw_history::Hash;
 const NEAR_MS: u128 = 16;
 /// No more bad copies of one place are remembered. A read notes another again.
 const BAD_MAX: usize = 256;
+/// A writer is up to two eras ahead of the attested one, which has yet to be published.
+const READ_BACK_MAX: usize = 4;
 
 pub(crate) struct Watched {
     pub place: Arc<dyn Place>,
@@ -33,6 +35,8 @@ struct Record {
     /// The step at which it last answered, or at which it was given work while it had none.
     heard_at: u64,
     has_failed: bool,
+    /// The manifests of the latest eras that it gave back whole when this plant signed them, the oldest first.
+    read_back: Vec<Hash>,
 }
 
 pub(crate) fn name_of(object: Hash) -> String {
@@ -86,6 +90,19 @@ impl Watched {
         }
     }
 
+    /// It has just given back each object of the era with this manifest.
+    pub fn note_read_back(&self, manifest: Hash) {
+        let read_back = &mut self.record.lock().read_back;
+        read_back.retain(|other| *other != manifest);
+        read_back.drain(..read_back.len().saturating_sub(READ_BACK_MAX - 1));
+        read_back.push(manifest);
+    }
+
+    /// Whether that was [noted](Watched::note_read_back). It says so once, so a further try reads the era.
+    pub fn take_read_back(&self, manifest: Hash) -> bool {
+        self.record.lock().read_back.extract_if(.., |other| *other == manifest).count() > 0
+    }
+
     /// None if nothing has this name.
     pub fn find(&self, name: &str) -> Result<Option<Bytes>> {
         self.watch(|| match self.place.get(name) {
@@ -99,7 +116,7 @@ impl Watched {
     }
 
     /// Fails unless the place gives these bytes, which are the object's. Comparing is much quicker than hashing.
-    pub fn read_back(&self, object: Hash, bytes: &Bytes) -> Result<()> {
+    fn read_back(&self, object: Hash, bytes: &Bytes) -> Result<()> {
         self.get_if(object, |found| found == bytes).map(drop)
     }
 

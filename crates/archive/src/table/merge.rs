@@ -4,8 +4,8 @@ use crate::{Archive, Result};
 use std::cmp::Ordering;
 use std::collections::VecDeque;
 
-/// About this much of each table is asked for at once.
-const AHEAD_BYTES: u64 = 1 << 20;
+/// About this much of all the tables is asked for at once, or less if a step needs less.
+const AHEAD_BYTES_MAX: u64 = 12 << 20;
 
 /// Goes through a table's rows in order, past any cache.
 struct Cursor<'a> {
@@ -38,10 +38,10 @@ impl Cursor<'_> {
 }
 
 /// Gives each cursor a row, unless it has come to its end. Whenever one needs a fetch, all read ahead in the same round trip.
-fn settle(cursors: &mut [Cursor<'_>], archive: &Archive) -> Result<()> {
+fn settle(cursors: &mut [Cursor<'_>], archive: &Archive, ahead_bytes: u64) -> Result<()> {
     while !cursors.iter_mut().try_fold(true, |all, cursor| cursor.settle().map(|own| all & own))? {
         let mut wanted = Vec::from_iter(cursors.iter_mut().flat_map(|cursor| {
-            let count = count_within(cursor.ahead.iter().map(|(block, _)| block), AHEAD_BYTES);
+            let count = count_within(cursor.ahead.iter().map(|(block, _)| block), ahead_bytes);
             cursor.ahead.iter_mut().take(count).filter(|(_, bytes)| bytes.is_none())
         }));
         let (found, outcome) = archive.read(&Vec::from_iter(wanted.iter().map(|(block, _)| *block)));
@@ -65,7 +65,8 @@ pub(crate) fn merge(
     let from = &writer.resumed.as_ref().map_or(Vec::new(), |(_, last_key)| [last_key, &[0][..]].concat());
     let cursor = |root| Cursor { ahead: [(root, None)].into(), leaf: None, from };
     let mut cursors = Vec::from_iter(roots.map(cursor));
-    settle(&mut cursors, archive)?;
+    let ahead_bytes = (room_bytes.min(AHEAD_BYTES_MAX) / cursors.len() as u64).max(1);
+    settle(&mut cursors, archive, ahead_bytes)?;
     if let Some((root, _)) = writer.resumed.as_ref().filter(|_| cursors.iter().all(|it| it.row().is_none())) {
         return Ok((*root, true));
     }
@@ -89,7 +90,7 @@ pub(crate) fn merge(
         writer.push(&key, &value)?;
         least.iter().for_each(|index| cursors[*index].leaf.iter_mut().for_each(|(_, row)| *row += 1));
         if least.iter().any(|index| cursors[*index].row().is_none()) {
-            settle(&mut cursors, archive)?;
+            settle(&mut cursors, archive, ahead_bytes)?;
         }
         let Some(left_bytes) = room_bytes.checked_sub((key.len() + value.len()) as u64) else { break };
         room_bytes = left_bytes;

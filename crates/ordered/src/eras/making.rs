@@ -79,16 +79,28 @@ impl Plant {
         // That plant offers them again, and must not hold up the eras of all.
         let left = left.inspect_err(|error| tracing::warn!(%error, "cannot use the packs that a plant has left"));
         let left = left.unwrap_or_default();
-        let logged = comparison.lacked(writing.from.max(held.floor_position())..held.position());
-        let is_wanted = writing.is_due || !left.is_empty();
-        let mut packs = left.into_iter().map(Ok).chain(logged.map(|pack| Ok(pack?.1))).peekable();
-        if !is_wanted || packs.peek().is_none() {
+        let from = writing.from.min(comparison.first_sealed()).max(held.floor_position());
+        let logged = || comparison.lacked(from..held.position());
+        let packs = || left.iter().cloned().map(Ok).chain(logged().map(|pack| Ok(pack?.1))).peekable();
+        let mut first = (writing.is_due || !left.is_empty()).then(packs);
+        if first.as_mut().is_none_or(|packs| packs.peek().is_none()) {
             return Ok(None);
         }
         let manifest = self
             .new_era((archive, &held), base.as_ref(), writing.shape, Source::Own)
-            .write_up_to(writing.size_bytes, packs)?;
+            .write_up_to(writing.size_bytes, || first.take().unwrap_or_else(packs))?;
         Ok(Some(Written { era: (&manifest).into(), end: held.compare(archive, Some(&manifest))?.first_sealed() }))
+    }
+
+    /// How far another plant's era has this log. None unless the era is held, and goes on from the floor's and from `earlier`.
+    pub(crate) fn measure_era(&self, archive: &Archive, era: EraId, earlier: Option<EraId>) -> Result<Option<Written>> {
+        let manifest = self.manifest(archive, era)?;
+        let goes_on = earlier.map(|it| self.era_among(archive, &manifest, it.number)).transpose()?.flatten() == earlier;
+        if !goes_on || !self.holds_era(archive, &manifest)? || !self.store().rival_eras(archive, &manifest)?.is_empty()
+        {
+            return Ok(None);
+        }
+        Ok(Some(Written { era, end: self.store().snapshot().compare(archive, Some(&manifest))?.first_sealed() }))
     }
 
     /// As [`Archive::secure`], for an era whose history this plant is about to drop. If an object is sound in no place, it writes

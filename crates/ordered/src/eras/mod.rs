@@ -100,7 +100,7 @@ impl Archiving {
 impl Plant {
     /// The manifest of an era that plants have signed.
     fn manifest(&self, archive: &Archive, era: EraId) -> Result<Manifest> {
-        self.manifest_from(era, |id| archive.manifest(id))
+        self.manifest_from(era, |id| archive.present_manifest(id))
     }
 
     fn manifest_from(

@@ -4,6 +4,7 @@ use super::dropping::{Grounds, PlannedDrop};
 use super::keys::KeyCheck;
 use super::merging::{first_lacked, first_with_lacked_photo};
 use super::places::Places;
+use super::scrubbing::Scrubbing;
 use super::strays::{Searched, Strays};
 use super::{Archiving, LeapRule};
 use crate::Plant;
@@ -122,7 +123,9 @@ pub(crate) struct Tender {
     /// The floor and the end of the log when the store was last measured, and the size of its index.
     measured: Option<(LogPosition, LogPosition, u64)>,
     passed_eras: u32,
-    scrubbed: Option<u32>,
+    /// [`Report::covered`] ends at a sealed pack, and so stays as it is while the base does.
+    is_cover_final: bool,
+    scrubbing: Scrubbing,
     keys: KeyCheck,
     strays: Strays,
     /// The outline of the places when each was last found to list the addresses of all.
@@ -135,7 +138,7 @@ impl Tender {
     /// `seed` must be fresh at each start.
     pub fn new(replica: &Plant, config: Archiving, seed: u64) -> Tender {
         let (base, held, published, measured, passed_eras) = Default::default();
-        let (held_tips, to_merge, unpublished, scrubbed, listed, accepted) = Default::default();
+        let (held_tips, to_merge, unpublished, scrubbing, listed, accepted) = Default::default();
         Tender {
             config,
             seed,
@@ -148,7 +151,8 @@ impl Tender {
             unpublished,
             measured,
             passed_eras,
-            scrubbed,
+            scrubbing,
+            is_cover_final: false,
             keys: KeyCheck::new(replica),
             strays: Strays::default(),
             listed,
@@ -191,7 +195,7 @@ impl Tender {
         if let (Ok(None), Ok(archive), true) = (&outcome, self.report.places.usable(archive), is_free) {
             // The next round tries again, and a rise fails for the same reason.
             let _ = replica.keep_recent(&archive, &replica.store().snapshot(), dropping.now_ms);
-            replica.scrub(&archive, &mut self.scrubbed, self.seed);
+            self.scrubbing.go_on(replica, &archive, self.seed);
         }
         outcome.ok()?
     }
@@ -411,6 +415,10 @@ impl Tender {
     fn compare(&mut self, replica: &Plant, archive: &Archive, base: Option<EraId>) -> Result<Option<LogPosition>> {
         let (held, earlier) = (replica.store().snapshot(), self.report.covered);
         let is_new = earlier.is_none_or(|(era, _)| era != base);
+        if let Some((_, covered)) = earlier.filter(|it| !is_new && self.is_cover_final && it.1 >= held.floor_position())
+        {
+            return Ok(Some(covered));
+        }
         // The base goes back to none if every era is lost.
         let mut from = earlier.filter(|_| base.is_some() || !is_new).map_or(LogPosition(0), |(_, position)| position);
         let mut manifest = self.base.clone().filter(|_| base.is_some());
@@ -430,6 +438,7 @@ impl Tender {
         let covered = comparison.lacked(from..first_sealed).next().transpose()?.map_or(first_sealed, |(at, _)| at);
         self.passed_eras = if covered == from { self.passed_eras + u32::from(is_new) } else { 0 };
         (self.base, self.report.covered) = (manifest, Some((base, covered)));
+        self.is_cover_final = covered == first_sealed && covered < held.position();
 
         // An era often ends amid a shift's photos, and its writer then has the rest for the next.
         let end = held.position().0;

@@ -56,16 +56,23 @@ impl Room {
 impl<'a> NewEra<'a> {
     /// Writes these packs as an era, less the sealed ones that earlier eras have. It waits for the archive.
     pub fn write(self, packs: impl Iterator<Item = Result<Bytes>>) -> Result<EraManifest> {
-        self.write_within(|| Ok(self.writer()), Room::ANY, packs)
+        let packs = packs.collect::<Result<Vec<_>>>()?;
+        self.write_within(|| Ok(self.writer()), Room::ANY, || packs.iter().cloned().map(Ok))
     }
 
     /// The same in the shape and the format of `model`.
     pub fn write_like(self, model: &EraManifest, packs: impl Iterator<Item = Result<Bytes>>) -> Result<EraManifest> {
-        self.write_within(|| Ok(EraWriter::like(self.archive, self.previous, model)), Room::ANY, packs)
+        let (packs, like) =
+            (packs.collect::<Result<Vec<_>>>()?, || EraWriter::like(self.archive, self.previous, model));
+        self.write_within(|| Ok(like()), Room::ANY, || packs.iter().cloned().map(Ok))
     }
 
-    /// As [`NewEra::write`] with only the first of the packs: about this many bytes of them, and whole shifts and ticks.
-    pub fn write_up_to(self, pack_bytes: u64, packs: impl Iterator<Item = Result<Bytes>>) -> Result<EraManifest> {
+    /// As [`NewEra::write`] with only the first of the packs: about this many bytes of them, and whole shifts and ticks. It keeps
+    /// few of them in memory, and so may ask for them twice.
+    pub fn write_up_to<I>(self, pack_bytes: u64, packs: impl FnMut() -> I) -> Result<EraManifest>
+    where
+        I: Iterator<Item = Result<Bytes>>,
+    {
         self.write_within(|| Ok(self.writer()), Room { pack_bytes, memory_bytes: MEMORY_BYTES_MAX }, packs)
     }
 
@@ -74,42 +81,35 @@ impl<'a> NewEra<'a> {
     pub fn write_again(self, original: &EraManifest) -> Result<EraManifest> {
         let packs = || self.archive.volume(original).map(|pack| Ok(pack?));
         let expecting = || Ok(EraWriter::expecting(self.archive, self.previous, original));
-        match self.write_within(expecting, Room::ANY, packs()) {
+        match self.write_within(expecting, Room::ANY, packs) {
             Err(Error::Archive(Differs)) => {}
             written => return written,
         }
-        self.write_within(|| Ok(EraWriter::again(self.archive, self.previous, original)?), Room::ANY, packs())
+        self.write_within(|| Ok(EraWriter::again(self.archive, self.previous, original)?), Room::ANY, packs)
     }
 
     fn writer(&self) -> EraWriter<'a> {
         EraWriter::new(self.archive, self.options.fleet, self.previous, self.shape, self.format)
     }
 
-    fn write_within(
+    fn write_within<I: Iterator<Item = Result<Bytes>>>(
         &self,
         begin: impl Fn() -> Result<EraWriter<'a>>,
         room: Room,
-        mut packs: impl Iterator<Item = Result<Bytes>>,
+        mut packs: impl FnMut() -> I,
     ) -> Result<EraManifest> {
-        let (mut taken, mut has_failed) = (Vec::new(), false);
         if let Some(held) = self.held.map(Snapshot::for_one_pass) {
-            let mut era = begin()?;
-            let noted = packs.by_ref().inspect(|pack| match pack {
-                Ok(pack) => taken.push(pack.clone()),
-                Err(_) => has_failed = true,
-            });
-            match self.add_vouched(&held, &mut era, room, noted) {
-                Ok(Some(standing)) => {
-                    drop(taken);
-                    return self.finish_vouched(&held, era, standing);
-                }
+            let (mut era, mut has_failed) = (begin()?, false);
+            match self.add_vouched(&held, &mut era, room, packs().inspect(|pack| has_failed |= pack.is_err())) {
+                Ok(Some(standing)) => return self.finish_vouched(&held, era, standing),
                 Err(error @ Error::Archive(CalledOff | Damaged { .. } | Differs | Place { .. })) => return Err(error),
                 Err(error) if has_failed => return Err(error),
-                Ok(None) | Err(_) => tracing::debug!("the log cannot vouch for an era, so a scratch store checks it"),
+                Ok(None) => tracing::info!("an era has something unusual, such as a fork, so a slower check is made"),
+                Err(error) => tracing::info!(%error, "the log cannot vouch for an era, so a slower check is made"),
             }
         }
         let mut era = begin()?;
-        let standing = self.add_admitted(&mut era, room, taken.into_iter().map(Ok).chain(packs))?;
+        let standing = self.add_admitted(&mut era, room, packs())?;
         Ok(era.finish(standing)?)
     }
 

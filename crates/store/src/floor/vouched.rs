@@ -9,7 +9,7 @@
 use super::Comparison;
 use super::groups::seal_of;
 use crate::admit::register;
-use crate::index::{Keys, Row};
+use crate::index::{Keys, Row, Topic};
 use crate::snapshot::spans;
 use crate::state::State;
 use crate::suffix::{Facts, Mention, RunFacts};
@@ -17,7 +17,9 @@ use crate::{Error, LogPosition, Result, RunPlace, Snapshot, Source};
 use foldhash::{HashMap, HashSet};
 use std::cell::RefCell;
 use twinlaw_archive::{Archive, Branch, Chain, EraWriter, Eras, Manifest as EraManifest, gather};
-use twinlaw_history::{Height, PLAIN_SCHEMA, Pack, PlanId, Position, limits};
+use twinlaw_history::{Height, PLAIN_SCHEMA, Pack, PlanId, Position, Tip, WriterId, limits};
+
+const SEALS_AHEAD: u64 = 255;
 
 /// A pack's index in the era, and an item's in the pack.
 type Spot = (usize, u32);
@@ -38,6 +40,8 @@ pub(super) struct Vouched<'a> {
     /// Where the log has each sealed pack of the era, and the other way round.
     positions: Vec<Option<LogPosition>>,
     indexes: HashMap<LogPosition, usize>,
+    /// The index's rows for some of each writer's seals, by number. They are all that it has for those numbers.
+    seals: HashMap<WriterId, Vec<Row>>,
     /// For other packs of the log, whether an earlier era has them.
     archived: RefCell<HashMap<LogPosition, bool>>,
 }
@@ -62,7 +66,7 @@ impl<'a> Vouched<'a> {
         previous.into_iter().for_each(|previous| so_far.state_mut().set(previous.standing()));
         let (comparison, facts) = (held.compare(archive, previous)?, Facts::new(held.keys(), held.fleet()));
         let (log, first_lacked) = (held.log_alone(), comparison.first_sealed());
-        let (positions, indexes, archived) = Default::default();
+        let (positions, indexes, seals, archived) = Default::default();
         Ok(Some(Vouched {
             held,
             log,
@@ -74,6 +78,7 @@ impl<'a> Vouched<'a> {
             facts,
             positions,
             indexes,
+            seals,
             archived,
         }))
     }
@@ -108,16 +113,11 @@ impl<'a> Vouched<'a> {
     }
 
     /// Where the log has a valid pack, if that is sealed. None if the log lacks its seal.
-    fn find(&self, pack: &Pack, source: Source) -> Result<Option<Option<LogPosition>>> {
-        let (position, is_verified) = match (seal_of(pack), source) {
-            (None, _) => (None, source == Source::Own),
-            (Some((writer, tip)), Source::Own) => (self.log.seal_position(writer, tip)?, true),
-            // Its frames may have been made anew, and no id covers its signature.
-            (Some((writer, tip)), Source::Peer) => {
-                let own = self.log.pack(writer, tip)?;
-                (own.as_ref().map(|own| own.position), own.is_some_and(|own| own.bytes == pack.bytes()))
-            }
-        };
+    fn find(&mut self, pack: &Pack, source: Source) -> Result<Option<Option<LogPosition>>> {
+        let position = seal_of(pack).map(|(writer, tip)| self.position_of(writer, tip)).transpose()?.flatten();
+        // Its frames may have been made anew, and no id covers its signature.
+        let is_verified = source == Source::Own
+            || position.map(|position| self.log.pack_at(position)).transpose()?.is_some_and(|own| own == pack.bytes());
         let author = pack.seal().and_then(|seal| self.log.enrolment(seal.writer));
         if pack.seal().is_some() && position.and(author).is_none() {
             return Ok(None);
@@ -127,6 +127,19 @@ impl<'a> Vouched<'a> {
             pack.verify::<Error>(author, |_, _| Ok(()))?;
         }
         Ok(Some(position))
+    }
+
+    /// Where the log has a seal. An era has hundreds of each plant's, and the index gives them for about the cost of one.
+    fn position_of(&mut self, writer: WriterId, tip: Tip) -> Result<Option<LogPosition>> {
+        let (rows, number) = (self.seals.entry(writer).or_default(), tip.number.0);
+        if rows.first().zip(rows.last()).is_none_or(|(first, last)| !(first.number()..=last.number()).contains(&number))
+        {
+            *rows = self.log.seal_rows(writer, number, number.saturating_add(SEALS_AHEAD))?;
+            rows.sort_by_key(Row::number);
+        }
+        let (later, print) =
+            (&rows[rows.partition_point(|row| row.number() < number)..], self.log.keys().print(&tip.id.0));
+        Ok(later.iter().take_while(|row| row.number() == number).find(|row| row.print() == print).map(Row::position))
     }
 
     /// The branch that a pack goes on with. None if the era's chains have its seal already, lack the one before, or fork there.
@@ -199,20 +212,50 @@ impl<'a> Vouched<'a> {
 
     /// What a receipt names may stand anywhere in the era.
     fn has_named_entries(&self) -> Result<bool> {
+        let mut named = Vec::new();
         for (_, mention) in self.facts.packs.iter().flat_map(|pack| &pack.mentions) {
             let Mention::NamedBasis(part, basis) = mention else { continue };
-            for entry in basis.positions() {
-                if !self.is_cause_before(self.log.find(part, *entry)?, (usize::MAX, 0))? {
-                    return Ok(false);
-                }
+            let key = self.log.keys().key(Topic::Run, part.as_bytes());
+            named.extend(basis.positions().iter().map(|entry| (key, *entry, &part[..])));
+        }
+        named.sort_unstable();
+        named.dedup();
+        let mut found = vec![Vec::new(); named.len()];
+        self.log.probe(&Vec::from_iter(named.iter().map(|(key, ..)| *key)), |index, bucket| {
+            let height = named[index].1.height.0;
+            let rows = bucket.rows(height..=height.saturating_add(limits::RUN_ENTRIES as u64))?;
+            found[index].extend(rows.iter().filter(|row| row.position() >= self.log.floor_position()));
+            Ok(())
+        })?;
+        for ((_, entry, part), mut rows) in named.into_iter().zip(found) {
+            rows.sort_unstable();
+            if !self.is_cause_before((part, entry), &rows, (usize::MAX, 0))? {
+                return Ok(false);
             }
         }
         Ok(true)
     }
 
-    /// `logged` is where the log has the cause. This plant holds each cause, so one that the log lacks has been dropped.
-    fn is_cause_before(&self, logged: Option<RunPlace>, spot: Spot) -> Result<bool> {
-        logged.map_or(Ok(self.held.floor().is_some()), |place| self.is_before((place.position, place.item), spot))
+    /// `rows` are the log's for the cause's lane, by height. This plant holds each cause. So one that ends no logged run has been
+    /// dropped, or is inside a run, and only a run that comes too late need be read to tell.
+    fn is_cause_before(&self, (part, cause): (&str, Position), rows: &[Row], spot: Spot) -> Result<bool> {
+        let (height, print) = (cause.height.0, self.log.keys().print(&cause.id.0));
+        let higher = &rows[rows.partition_point(|row| row.number() < height)..];
+        let mut level = higher.iter().take_while(|row| row.number() == height);
+        if let Some(row) = level.find(|row| Keys::same_id(row.print(), print)) {
+            return self.is_before((row.position(), row.item()), spot);
+        }
+        let (mut may_be_before, mut late) = (self.held.floor().is_some(), Vec::new());
+        for row in higher.iter().filter(|row| spans(row, &[cause])) {
+            match self.is_before((row.position(), row.item()), spot)? {
+                true => may_be_before = true,
+                false => late.push(RunPlace::of(row)),
+            }
+        }
+        if late.is_empty() || self.held.dropped_ends_of(part, height).has_end(cause) == Some(true) {
+            return Ok(may_be_before);
+        }
+        Ok(may_be_before && self.log.load(part, &late)?.iter().all(|run| run.count_through(cause).is_none()))
     }
 
     fn has_sound_lanes(&self) -> Result<bool> {
@@ -232,7 +275,7 @@ impl<'a> Vouched<'a> {
             let Some(rows) = logged.next().filter(|rows| rows[0].key() == runs[0].row.key()) else { return Ok(false) };
             for run in runs {
                 for parent in self.facts.parents(run) {
-                    if !self.is_cause_before(self.find_parent(run, *parent, rows)?, run.place())? {
+                    if !self.is_cause_before((self.facts.part(run), *parent), rows, run.place())? {
                         return Ok(false);
                     }
                 }
@@ -251,17 +294,6 @@ impl<'a> Vouched<'a> {
         Ok(!self.held.blocks().warm(self.archive, has_twins)?.contains(&true))
     }
 
-    /// `rows` are the log's for the lane, by height.
-    fn find_parent(&self, run: &RunFacts, parent: Position, rows: &[Row]) -> Result<Option<RunPlace>> {
-        let (height, print) = (parent.height.0, self.log.keys().print(&parent.id.0));
-        let higher = &rows[rows.partition_point(|row| row.number() < height)..];
-        let mut level = higher.iter().take_while(|row| row.number() == height);
-        match level.find(|row| Keys::same_id(row.print(), print)) {
-            None if higher.iter().any(|row| spans(row, &[parent])) => self.log.find(self.facts.part(run), parent),
-            row => Ok(row.map(RunPlace::of)),
-        }
-    }
-
     /// Whether two of these runs of its lane have one writer and one header.
     fn has_twin(&self, run: &RunFacts, places: Vec<RunPlace>) -> Result<bool> {
         let runs = self.held.load(self.facts.part(run), &places)?;
@@ -272,10 +304,12 @@ impl<'a> Vouched<'a> {
         RunPlace { position: self.positions[run.pack()].expect("a run's pack is sealed"), ..RunPlace::of(&run.row) }
     }
 
-    /// False if its admission is remembered to have found all its entries new.
+    /// False if its admission is remembered to have found all its entries new, or the ends of dropped runs show that.
     fn may_have_dropped_twin(&self, run: &RunFacts) -> bool {
-        let all_new_from = self.held.state().all_new_from;
-        self.held.floor().is_some() && all_new_from.is_none_or(|from| self.place_in_log(run).position.0 < from)
+        let (all_new_from, (height, print)) = (self.held.state().all_new_from, class(&run.row));
+        self.held.floor().is_some()
+            && all_new_from.is_none_or(|from| self.place_in_log(run).position.0 < from)
+            && !self.held.dropped_ends(run.row.key(), height).rules_out_twin(height, print)
     }
 
     fn has_dropped_twin(&self, run: &RunFacts) -> Result<bool> {

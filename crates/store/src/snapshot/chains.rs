@@ -69,7 +69,7 @@ impl Snapshot {
         Ok(self.seal_rows(writer, tip.number.0, tip.number.0)?.into_iter().find(|row| row.print() == print))
     }
 
-    fn seal_rows(&self, writer: WriterId, first: u64, last: u64) -> Result<Vec<Row>> {
+    pub(crate) fn seal_rows(&self, writer: WriterId, first: u64, last: u64) -> Result<Vec<Row>> {
         self.rows(Topic::Seal, &writer.0, first..=last, LogPosition(0))
     }
 

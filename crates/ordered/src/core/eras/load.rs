@@ -1,4 +1,7 @@
-//! How much work a plant has of its own, and how it has fared with eras. Eras fall on the plants that have most to spare.
+//! How much work a plant has of its own, and how it has fared with eras. Eras fall on the plants that have most to spare,
+//! and that are near the archives.
+
+use std::time::Duration;
 
 /// Fewer orders than this in a second leave a plant as good as idle.
 const IDLE_ORDERS_PER_S: u64 = 16;
@@ -6,8 +9,14 @@ const IDLE_ORDERS_PER_S: u64 = 16;
 const SPELLS_IN_A_TURN: u64 = 5;
 /// An era that took long counts against a plant for this many turns. The plant may not get another to do better with.
 const SLOW_TURNS: u64 = 20;
-/// A slow writer's eras shrink to no less than the largest size, halved so many times.
-const HALVINGS_MAX: u32 = 4;
+/// A plant counts as one class busier for each so much of a round trip to its farthest archive, up to a limit.
+const DISTANCE_MS_PER_CLASS: u128 = 48;
+const DISTANCE_CLASSES_MAX: u128 = 4;
+
+/// An era takes some twenty round trips at each signer, however small it is. At 210 ms that is longer than its work takes.
+pub(super) fn distance_class(round_trips: impl Iterator<Item = Duration>) -> u32 {
+    (round_trips.max().unwrap_or_default().as_millis() / DISTANCE_MS_PER_CLASS).min(DISTANCE_CLASSES_MAX) as u32
+}
 
 #[derive(Default)]
 pub(super) struct Load {
@@ -17,7 +26,6 @@ pub(super) struct Load {
     /// When this plant last ended its work on an era, and how long that had taken.
     ended_ms: u64,
     took_ms: u64,
-    halvings: u32,
 }
 
 impl Load {
@@ -34,19 +42,8 @@ impl Load {
     }
 
     /// This plant has written or attested an era.
-    pub fn on_era(&mut self, began_ms: u64, now_ms: u64, turn_ms: u64) {
+    pub fn on_era(&mut self, began_ms: u64, now_ms: u64) {
         (self.ended_ms, self.took_ms) = (now_ms, now_ms - began_ms);
-        if 2 * self.took_ms > turn_ms {
-            self.halvings = HALVINGS_MAX.min(self.halvings + 1);
-        } else if 5 * self.took_ms < turn_ms {
-            self.halvings = self.halvings.saturating_sub(1);
-        }
-    }
-
-    /// The most of the log for this plant's next era. Other plants see no progress until an era is done, and join in after a
-    /// turn. So a slow writer makes smaller ones.
-    pub fn era_bytes_max(&self, largest_bytes: u64) -> u64 {
-        largest_bytes >> self.halvings
     }
 }
 
@@ -55,15 +52,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_plant_whose_eras_take_long_makes_smaller_ones_and_counts_as_busier_for_a_while() {
+    fn a_plant_far_from_either_archive_is_two_classes_behind_one_between_them() {
+        let class = |round_trips_ms: [u64; 2]| distance_class(round_trips_ms.into_iter().map(Duration::from_millis));
+        assert_eq!([[1, 30], [1, 65], [150, 90], [1, 210], [30_000, 1]].map(class), [0, 1, 3, 4, 4]);
+    }
+
+    #[test]
+    fn a_plant_whose_eras_take_long_counts_as_busier_for_a_while() {
         let (mut load, turn_ms) = (Load::default(), 15_000);
         let mut after = |took_ms: u64| {
-            load.on_era(100_000 - took_ms, 100_000, turn_ms);
-            (load.class(100_000, turn_ms), load.era_bytes_max(32))
+            load.on_era(100_000 - took_ms, 100_000);
+            load.class(100_000, turn_ms)
         };
-        let times = [500, 4_900, 5_000, 8_000, 20_000, 4_000, 2_000, 2_000, 2_000, 10_000];
-        let expected = [(0, 32), (0, 32), (2, 32), (2, 16), (6, 8), (0, 8), (0, 16), (0, 32), (0, 32), (4, 16)];
-        assert_eq!(times.map(&mut after), expected);
+        let times = [500, 4_900, 5_000, 8_000, 20_000, 4_000, 2_000, 10_000];
+        assert_eq!(times.map(&mut after), [0, 0, 2, 2, 6, 0, 0, 4]);
         load.orders = 4_000 * 300;
         assert_eq!([399_000, 400_000].map(|now_ms| load.class(now_ms, turn_ms)), [7 + 4, 7]);
     }

@@ -226,11 +226,12 @@ impl PlantCore {
         }
         let merge = self.line_to_merge(&mut eras);
         let is_sure = self.replica.is_ready() && self.replica.require_no_doubt().is_ok();
-        let (task, errand) = self.with_era_facts(|facts| {
+        let (task, to_measure, errand) = self.with_era_facts(|facts| {
             let (own, report) = (&mut eras.turns.words.own, &eras.report);
             (own.is_able, own.has_floor, own.left) =
                 (places.is_some() && self.exchange.unfit().is_none(), facts.floor.is_some(), report.left);
-            own.load = eras.load.class(facts.now_ms, facts.turn_ms);
+            let round_trips = places.iter().flat_map(Archive::places).map(|place| place.delay());
+            own.load = eras.load.class(facts.now_ms, facts.turn_ms) + load::distance_class(round_trips);
             (own.must_leap, own.is_sure) = (report.must_leap, is_sure);
             own.held = number(report.covered.and_then(|(era, _)| era)).max(number(facts.floor));
             // One pack that no era has keeps all of the log after it, however little is new at the writer.
@@ -251,6 +252,8 @@ impl PlantCore {
             let covered = covered.and_then(|reported| eras.turns.covered(facts, reported, config.era_bytes()));
             let is_free = eras.making.is_none() && places.is_some();
             let task = is_free.then(|| eras.turns.next(facts, covered)).flatten();
+            let reported = report.covered.filter(|_| is_free && task.is_none());
+            let to_measure = reported.and_then(|it| Some((eras.turns.take_era_to_measure(facts, it)?, it.0)));
             let attested = base.filter(|_| self.judges_eras()).and_then(|era| eras.turns.sufficient(facts, era));
             let (unrivalled, leap) = (eras.turns.unrivalled(facts), self.leap_in_view(&mut eras, facts));
             let is_founding = self.replica.is_ready() && base.is_none() && self.why_the_fleet_may_have_eras().is_none();
@@ -262,6 +265,7 @@ impl PlantCore {
             let (seeks_strays, search_number) = (self.seeks_strays(&eras), eras.searches.number);
             (
                 task,
+                to_measure,
                 Errand {
                     base,
                     attested,
@@ -277,7 +281,10 @@ impl PlantCore {
                 },
             )
         });
-        task.zip(places).into_iter().for_each(|(task, places)| self.make_era(&mut eras, task, &places));
+        if let Some(places) = places {
+            task.into_iter().for_each(|task| self.make_era(&mut eras, task, &places));
+            to_measure.into_iter().for_each(|it| self.measure_era(it, places.until(eras.leash.0.clone())));
+        }
         self.advance_drop(&mut eras);
         self.tend_archive(&mut eras, errand);
         self.eras = Some(eras);
@@ -371,7 +378,7 @@ impl PlantCore {
         match task {
             Task::Write { base, left, is_due } => {
                 let (config, (_, from)) = (self.config.archiving, eras.report.covered.expect("the base is held"));
-                let size_bytes = eras.load.era_bytes_max(config.era_bytes_max());
+                let size_bytes = config.era_bytes_max();
                 let writing = Writing { base, from, size_bytes, shape: config.shape, left, is_due };
                 self.job(
                     class,
@@ -401,6 +408,15 @@ impl PlantCore {
         }
     }
 
+    /// If this fails, a round does the same, and says why.
+    fn measure_era(&mut self, (era, earlier): (EraId, Option<EraId>), archive: Archive) {
+        self.job(
+            Class::LateEra,
+            move |replica| replica.measure_era(&archive, era, earlier).ok().flatten(),
+            |core, measured| measured.into_iter().for_each(|it| core.stirred_eras().turns.on_measured(it)),
+        );
+    }
+
     fn floor_era(&self) -> Option<EraId> {
         self.replica.store().snapshot().floor().map(|(_, era)| era.into())
     }
@@ -416,7 +432,7 @@ impl PlantCore {
             Ok(Attested::Same(era)) => {
                 let took_ms = now_ms - eras.making_since_ms;
                 tracing::debug!(era = era.number, manifest = %era.manifest, ?task, took_ms, "signed an era");
-                eras.load.on_era(eras.making_since_ms, now_ms, tuning.era_turn_ms);
+                eras.load.on_era(eras.making_since_ms, now_ms);
                 eras.problem = None;
                 return eras.turns.on_signed(era, Attestation::new(replica.identity(), era));
             }

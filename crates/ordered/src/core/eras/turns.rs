@@ -16,6 +16,8 @@ use twinlaw_store::LogPosition;
 
 /// A writer is at most this many eras ahead of the attested one.
 const WRITTEN_MAX: usize = 2;
+/// A writer that is behind counts as so many classes less busy.
+const BEHIND_CLASSES: u32 = 2;
 /// An era that is still not attested after this many turns is written anew, and a false one is tried again.
 pub(super) const STALE_TURNS: u64 = 10;
 
@@ -63,8 +65,10 @@ pub(super) struct Turns {
     signed: Vec<Certificate>,
     /// Those that it has written on top of the attested one, each with what another plant had left for it.
     written: Vec<(Written, Option<Hash>)>,
-    /// The attested era, if this plant wrote it.
-    own_attested: Option<Written>,
+    /// The attested era, if this plant wrote it or has [measured](Turns::take_era_to_measure) it.
+    measured: Option<Written>,
+    /// The last era that it began to measure.
+    measuring: Option<EraId>,
     /// Since when an era has been due, and no plant was seen to work on one.
     neglected_ms: Option<u64>,
     /// When this plant last began to claim the writing.
@@ -168,7 +172,7 @@ impl Turns {
         let done = attested.as_ref().map(|it| it.era);
         if let Some(era) = done.filter(|_| done != self.attested()) {
             let own = self.written.iter().position(|(it, _)| it.era == era);
-            self.own_attested = own.map(|index| self.written[index].0);
+            self.measured = own.map(|index| self.written[index].0);
             match own {
                 Some(index) => drop(self.written.drain(..=index)),
                 None => self.rival_end = self.written.drain(..).map(|(it, _)| it.end).max().max(self.rival_end),
@@ -242,10 +246,31 @@ impl Turns {
         reported: (Option<EraId>, LogPosition),
         era_bytes: u64,
     ) -> Option<LogPosition> {
-        let end = self.written.last().map(|(it, _)| *it).or(self.own_attested).map(|it| it.end);
+        let end = self.written.last().map(|(it, _)| *it).or(self.measured).map(|it| it.end);
         let is_due = end.is_some_and(|end| facts.position.0 >= end.0 + era_bytes);
-        let own = self.own_attested.filter(|_| is_due).map(|it| (Some(it.era), it.end));
+        let own = self.measured.filter(|_| is_due).map(|it| (Some(it.era), it.end));
         [reported].into_iter().chain(own).find(|(era, _)| *era == self.base(facts.floor)).map(|(_, position)| position)
+    }
+
+    /// The attested era, if this plant is the next to write and has yet to find out how far that era has its log. A round finds that
+    /// out too, but may take longer than an era does. `reported` is as for [`Turns::covered`].
+    pub fn take_era_to_measure(&mut self, facts: &Facts<'_>, reported: (Option<EraId>, LogPosition)) -> Option<EraId> {
+        let is_unknown = |era: &EraId| self.measured.is_none() && ![reported.0, self.measuring].contains(&Some(*era));
+        let era = self.attested().filter(|era| is_unknown(era) && self.base(facts.floor) == Some(*era))?;
+        let is_next = self.words.own.is_able && self.is_due(facts, reported.1) && self.turns_to_write(facts) == 0;
+        is_next.then(|| *self.measuring.insert(era))
+    }
+
+    pub fn on_measured(&mut self, measured: Written) {
+        if self.attested() == Some(measured.era) {
+            self.measured = Some(measured);
+        }
+    }
+
+    /// Whether an era's worth of the log follows this position.
+    fn is_due(&self, facts: &Facts<'_>, covered: LogPosition) -> bool {
+        let era_bytes = self.able(facts).iter().map(|(_, word)| word.era_bytes).min();
+        era_bytes.is_some_and(|era_bytes| facts.position.0.saturating_sub(covered.0) >= era_bytes.max(1))
     }
 
     /// See [`Turns::covered`].
@@ -262,10 +287,13 @@ impl Turns {
         task
     }
 
-    /// Whether a plant that keeps up with eras is far less busy than this writer.
+    /// Whether a plant that keeps up with eras is far less busy than this writer. The next writer begins only once this one's eras
+    /// are attested, so it must gain more if another is due already.
     fn can_be_relieved(&self, facts: &Facts<'_>) -> bool {
         let keeps_up = |word: &Word| word.held.saturating_add(WRITTEN_MAX as u32) >= number(self.base(facts.floor));
-        self.able(facts).iter().any(|(_, it)| keeps_up(it) && rank(it.load, false) < rank(self.words.own.load, true))
+        let is_behind = self.written.last().is_some_and(|(last, _)| self.is_due(facts, last.end));
+        let own = self.words.own.load.saturating_sub(if is_behind { BEHIND_CLASSES } else { 0 });
+        self.able(facts).iter().any(|(_, it)| keeps_up(it) && rank(it.load, false) < rank(own, true))
     }
 
     fn to_attest(&self, facts: &Facts<'_>) -> Option<EraId> {
@@ -286,8 +314,7 @@ impl Turns {
 
     fn to_write(&self, facts: &Facts<'_>, covered: LogPosition) -> Option<Task> {
         let (able, last) = (self.able(facts), self.written.last().map(|(it, _)| *it));
-        let era_bytes = able.iter().map(|(_, word)| word.era_bytes).min()?;
-        let is_due = facts.position.0.saturating_sub(last.map_or(covered, |it| it.end).0) >= era_bytes.max(1);
+        let is_due = self.is_due(facts, last.map_or(covered, |it| it.end));
         let is_new = |left: &Hash| self.written.iter().all(|(_, taken)| *taken != Some(*left));
         // They take turns, so that one which cannot be used keeps no other waiting.
         let left = Vec::from_iter(able.iter().filter_map(|(_, word)| word.left).filter(is_new));

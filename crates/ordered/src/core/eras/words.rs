@@ -27,7 +27,7 @@ pub(super) struct Word {
     pub era_bytes: u64,
     /// Packs that it has left in the archive for the next era.
     pub left: Option<Hash>,
-    /// See [`Load::class`](super::load::Load::class).
+    /// See [`Load::class`](super::load::Load::class) and [`distance_class`](super::load::distance_class).
     pub load: u32,
     /// It is ready, and waits for its turn to leap.
     pub must_leap: bool,

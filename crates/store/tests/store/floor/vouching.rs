@@ -71,6 +71,29 @@ fn the_log_vouches_for_packs_in_any_causal_order_and_for_no_era_that_lacks_a_cau
 }
 
 #[test]
+fn a_cause_at_a_height_that_another_run_spans_is_found_in_the_right_one() {
+    for is_dropped in [false, true] {
+        let mut aging = Aging::with(Options { archive_disk_bytes: 1 << 20, ..options() });
+        let [old, beside] = [9, 1].map(|writer| tablet(writer).patches("A", &[], 20));
+        let on = |writer, run: &Run, index| {
+            tablet(writer).seal([tablet(writer).patches("A", &[run.entries().nth(index).unwrap().0], 1)])
+        };
+        let (on_old, on_beside, long) = (on(2, &old, 7), on(3, &beside, 7), tablet(4).patches("A", &[], 30));
+        let (on_end, [old, beside, long]) =
+            (on(5, &old, 19), [(9, old), (1, beside), (4, long)].map(|(writer, run)| tablet(writer).seal([run])));
+        aging.admit(&old);
+        is_dropped.then(|| aging.drop_all());
+        [&beside, &long, &on_old, &on_beside, &on_end].into_iter().for_each(|pack| aging.admit(pack));
+        let attest = |packs: &[&Pack]| {
+            attest(&aging, &Vec::from_iter((!is_dropped).then_some(&old).into_iter().chain(packs.iter().copied())))
+        };
+        assert_eq!(attest(&[&on_old, &on_end, &beside, &on_beside, &long]), (Some(73), true));
+        assert_eq!(attest(&[&long, &on_beside, &beside]).0, None);
+        assert_eq!(attest(&[&on_beside]).0, None);
+    }
+}
+
+#[test]
 fn entries_that_a_writer_seals_twice_count_once_whether_the_first_copy_is_logged_or_dropped() {
     for (is_dropped, starts_again) in [(false, false), (true, false), (true, true)] {
         let (mut aging, mut writer) = (Aging::new(), tablet(1));

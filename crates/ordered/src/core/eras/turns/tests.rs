@@ -40,8 +40,8 @@ impl Plants {
         (0..4).filter(|index| self.tasks[*index].is_some()).collect()
     }
 
-    fn look(&mut self, index: usize) {
-        let facts = Facts {
+    fn facts(&self, index: usize) -> Facts<'static> {
+        Facts {
             me: (start(index).0, NAMES[index]),
             fleet: Fleet { counted: NAMES.into(), has_several_sites: false, are_apart: &|_, _| false },
             in_reach: (0..4).filter(|it| *it != index).map(|it| (start(it), NAMES[it])).collect(),
@@ -51,7 +51,11 @@ impl Plants {
             position: LogPosition(100),
             now_ms: self.now_ms,
             turn_ms: TURN_MS,
-        };
+        }
+    }
+
+    fn look(&mut self, index: usize) {
+        let facts = self.facts(index);
         let (turns, task) = (&mut self.turns[index], &mut self.tasks[index]);
         turns.count(&facts);
         if task.take_if(|task| !turns.needs(*task, None)).is_some() {
@@ -92,4 +96,29 @@ fn of_two_claims_that_cross_one_stands() {
     }
     assert!(plants.tasks[2].is_some() && plants.tasks[3].is_some());
     assert_eq!([0, 0].map(|ms| plants.writers_after(ms)), [[2], [2]]);
+}
+
+#[test]
+fn a_writer_that_is_behind_is_relieved_only_by_a_plant_that_is_four_classes_less_busy() {
+    let is_relieved = |(end, load): (u64, u32)| {
+        let mut plants = Plants::new();
+        assert_eq!(plants.writers_after(500), [0]);
+        let era = EraId { number: 1, manifest: Hash([1; 32]) };
+        plants.turns[0].on_written(Written { era, end: LogPosition(end) }, None);
+        plants.turns[0].words.own.load = load;
+        plants.turns[0].can_be_relieved(&plants.facts(0))
+    };
+    assert_eq!([(100, 1), (100, 2), (50, 3), (50, 4)].map(is_relieved), [false, true, false, true]);
+}
+
+#[test]
+fn only_the_next_writer_measures_anothers_era_and_it_then_needs_no_round() {
+    let (mut plants, era) = (Plants::new(), EraId { number: 1, manifest: Hash([1; 32]) });
+    plants.turns.iter_mut().for_each(|it| it.words.own.attested = Some(Certificate { era, attestations: Vec::new() }));
+    (0..4).for_each(|from| plants.say(from));
+    let (facts, stale) = ([0, 1].map(|index| plants.facts(index)), (None, LogPosition(0)));
+    let asked = [1, 0, 0].map(|index| plants.turns[index].take_era_to_measure(&facts[index], stale));
+    assert_eq!((asked, plants.turns[0].covered(&facts[0], stale, 10)), ([None, Some(era), None], None));
+    plants.turns[0].on_measured(Written { era, end: LogPosition(50) });
+    assert_eq!(plants.turns[0].covered(&facts[0], stale, 10), Some(LogPosition(50)));
 }
