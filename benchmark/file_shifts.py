@@ -1,6 +1,6 @@
 """Prints what a plant pays for each value of shifts that tablets loaded from inspection files.
 
-    TWINLAW=target/release/twinlaw PYTHONPATH=cases:faults python3 benchmark/file_shifts.py [SHAPE...]
+    TWINLAW=target/release/twinlaw PYTHONPATH=cases python3 benchmark/file_shifts.py [SHAPE...]
 
 Tablets deliver to one plant. A second plant gets the shifts from the first, as 39 of 40 plants do. Each plant has two
 cores. Other tablets have recorded on each part before, so that every run has a parent. The catalogue of parts is left

@@ -1,6 +1,6 @@
 """Times `twinlaw record` on one shift's files, each shape at a new tablet.
 
-TWINLAW=target/release/twinlaw PYTHONPATH=cases:faults python3 benchmark/loading.py [SHAPE...]
+TWINLAW=target/release/twinlaw PYTHONPATH=cases python3 benchmark/loading.py [SHAPE...]
 """
 
 import resource

@@ -1,6 +1,6 @@
 """Prints what stamps cost a plant, with real processes.
 
-    TWINLAW=target/release/twinlaw PYTHONPATH=cases:faults python3 benchmark/stamped_shift.py [SHIFTS]
+    TWINLAW=target/release/twinlaw PYTHONPATH=cases python3 benchmark/stamped_shift.py [SHIFTS]
 
 Two fleets of two plants take shifts of 400 parts and 50,000 values in turns. In one, each part needs a stamp and has it.
 The figures are medians of the plants' CPU time, from a tablet's sync until they are idle again, and the same for the releases.

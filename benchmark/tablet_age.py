@@ -1,6 +1,6 @@
 """Ages one tablet with real processes, and prints its disk, memory, sync time and pause for each tenth of the run.
 
-    TWINLAW=target/release/twinlaw PYTHONPATH=cases:faults python3 benchmark/tablet_age.py [SHIFTS [BUDGET]]
+    TWINLAW=target/release/twinlaw PYTHONPATH=cases python3 benchmark/tablet_age.py [SHIFTS [BUDGET]]
 
 In each shift the tablet follows 400 parts on which another tablet has recorded 50,000 measurements, and adds as many in one
 keyed call. In every tenth shift they are the parts of a shift of half its age. Two plants stand at two named sites.

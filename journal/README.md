@@ -205,6 +205,8 @@ For a first look, read these in order:
 - [The promises of eras, budgets and lots, checked from outside](promises-for-years.md)
 - [The promises of founding and struck values, checked from outside](promises-of-founding-and-struck-values.md)
 - [Photos, format 3 and shared drops, checked from outside](promises-of-photos.md)
+- [One recorded check](one-recorded-check.md)
+- [Streams, sick plants, stamps, eras and upgrades, checked from outside](promises-of-the-working-day.md)
 - [Why the promises end where they do](limits-of-the-promises.md)
 - [Files that are loaded again after a wipe](reloads.md)
 - [Loads that a wiped tablet has forgotten](forgotten-loads.md)

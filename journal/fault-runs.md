@@ -1,7 +1,7 @@
 # Checking real processes from outside
 
 The simulator shares the product's code and its authors' assumptions. This check shares neither: it was written from
-the documents, with the binary as a black box. [contributing/faults.md](../contributing/faults.md) is its manual.
+the documents, with the binary as a black box. It has since been [folded into `promises/`](one-recorded-check.md).
 
 ## Decisions
 
@@ -168,7 +168,7 @@ Stranded suffixes have left the list that the runner waits on, which by itself w
 
 The promises were listed once more. A client could see these broken with no check noticing: reads at a frontier, pages of a trail, filtered listings, `uses`,
 `unsent: 0`, and `copies` that count a dead plant. The explicit syncs at the end would also have hidden a connected tablet that had stopped streaming. Each now has a
-check. Four [themes](../faults/README.md#a-run) reach what no draw did. One `backlog` run that was counted left a plant 5,664 ticks behind.
+check. Four themes reach what no draw did. One `backlog` run that was counted left a plant 5,664 ticks behind.
 
 The first `flood` and `crowd` runs froze the runner, which had 2,500 threads. It now has fewer, and a crowd dials past the proxies.
 

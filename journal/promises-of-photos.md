@@ -22,7 +22,7 @@ Looking up only the dropped eras' lists of photos would have been cheaper, but a
 | `photos-buckets` 9102, 50 faults | 1,907 | Each plant gave each photo. From the start the server cut the file `id` short for three plants, so no era was made and those plants kept their files. A time limit stopped it. `plants drop`, `plants let go of photos`, `feed`, `P2 identical` (the history hashes) and `P8 recovers` broke. |
 | The same, on starved cores | 1,284 | Each plant gave each photo. Links to the buckets were still being reset at the end, so `plants drop` broke, and `mend` ran out of its 90 s. `feed` broke. |
 
-Neither failure of the buckets is traced to the server, the proxy or the plants. With no proxy and no load, a fleet of `cb3e7c20` was upgraded over the same kind of server, and each bucket verified and exported every photo.
+Both failures of the buckets were [traced later](promises-of-the-working-day.md#why-plants-stayed-over-their-budgets-at-buckets). With no proxy and no load, a fleet of `cb3e7c20` was upgraded over the same kind of server, and each bucket verified and exported every photo.
 
 At the buckets, `feed` broke on [a refused cursor](../cases/feed/cursor_is_refused_after_letting_go_and_a_kill.py), which `cb3e7c20` refuses too.
 In `eras-restores`, a plant's feed had shown four entries that are not in the final history. The plant was wiped, took the old cursor, and did not name that part again. `Place::is_stale` cannot judge a cursor below the floor, and goes by its era alone.

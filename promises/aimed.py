@@ -10,7 +10,7 @@ from functools import partial
 import clients
 import photos
 from calls import order
-from nemesis import Nemesis
+from nemesis import CUTS, Nemesis
 from nodes import Node, cli, now, within
 from parts import CHANGING_LISTS, FOLLOWED, SHARED, SHOP
 
@@ -34,6 +34,33 @@ def kill_during_import(nemesis: Nemesis) -> None:
     syncing.join()
     within(5, lambda: plant.status()["ready"])
     clients.probe(plant, marks)
+
+
+def harm_during_a_sync(nemesis: Nemesis) -> None:
+    """Either end meets any fault in the first 250 ms of a large shift's sync."""
+    fleet, rng = nemesis.fleet, nemesis.rng
+    tablet, plant = rng.choice(fleet.tablets), rng.choice(fleet.plants)
+    node, other = rng.choice([(tablet, plant), (plant, tablet), (plant, tablet)])
+    nemesis.copy(node)
+    work(nemesis, tablet, rng.choice([3_000, 12_000]))
+    syncing = threading.Thread(target=tablet.sync, args=(plant, 8, "aimed"))
+    syncing.start()
+    time.sleep(rng.uniform(0, 0.25))
+    nemesis.hit(node, rng.choice(["kill", "pause", "wipe", "restore", "unindex", "narrow", *CUTS]), [other])
+    time.sleep(rng.choice([0.05, 0.3, 1, 4]))
+    nemesis.heal()
+    syncing.join()
+
+
+def long_pause(nemesis: Nemesis) -> None:
+    """A plant and a connected tablet are frozen for longer than their links last."""
+    for node in (nemesis.rng.choice(nemesis.fleet.plants), nemesis.rng.choice(nemesis.fleet.tablets[:4])):
+        nemesis.pause(node)
+    time.sleep(23)
+
+
+def lose_a_floor(nemesis: Nemesis) -> None:
+    nemesis.hit(nemesis.rng.choice(nemesis.fleet.plants), "unfloor")
 
 
 def flicker(nemesis: Nemesis) -> None:
@@ -83,6 +110,14 @@ def lost_cause(nemesis: Nemesis) -> None:
         work(nemesis, tablet)
     for tablet in (tablet for tablet in tablets if tablet.name in CHANGING_LISTS):
         tablet.follow(tuple(rng.sample(FOLLOWED, len(FOLLOWED) - 5)))
+    if rng.random() < 0.3:  # The other plants meanwhile get history whose causes are merely away.
+        for plant in plants:
+            nemesis.hit(plant, "down")
+        nemesis.split(plants, "reset")
+        for tablet in tablets:
+            tablet.sync(rng.choice(fleet.plants), 2, "aimed")
+        time.sleep(14)
+        plants = plants[: rng.choice([0, 2, 2])]
     for node in plants + tablets[: rng.choice([0, 1, 1, 2])]:
         nemesis.lose_disk(node, 0.4)
 
@@ -390,7 +425,7 @@ def destroy_site(nemesis: Nemesis) -> None:
     time.sleep(2)
     fleet.events.append({"is": "calm", "t0": began, "t1": now()})
     delay = rng.choice([0.025, 0.3, 0.6])
-    fleet.net.fray(set(), False, {(a.name, b.name): delay for a in site for b in fleet.nodes if b not in site})
+    nemesis.sever(set(), "silent", {(a.name, b.name): delay for a in site for b in fleet.nodes if b not in site})
     time.sleep(2)
     nemesis.split(site, rng.choice(["reset", "reset", "silent"]))
     time.sleep(rng.choice([0, 1, 6]))

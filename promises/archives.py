@@ -44,6 +44,9 @@ class Archives:
         self.faults: list[Json] = []
         self.truths: dict[Path, bytes] = {}
         self.unstruck: list[int] = []
+        self.garbled = Path(
+            f"{fleet.slow_paths}-garbled"
+        )  # It has an entry for each file that `trouble.c` has garbled.
 
     def note(self, fault: str, places: list[Path], **more: object) -> None:
         event = {"is": "fault", "fault": fault, "t": now(), "places": [place.name for place in places], **more}
@@ -67,9 +70,10 @@ class Archives:
         self.fleet.slow_paths.write_text(f"{seconds * 1000:.0f} {os.path.commonprefix(places)}")
 
     def spoil_writes(self, place: Path, fate: str) -> None:
-        """Until the heal it is "full" or "unsynced". It can still be read, so this excuses no refusal."""
+        """Until the heal it is "full", "unsynced" or "garbled". It can still be read, so this excuses no refusal."""
         self.note(f"archive-{fate}", [place])
-        self.fleet.slow_paths.write_text(f"{fate} {place}")
+        self.garbled.mkdir(exist_ok=True)
+        self.fleet.slow_paths.write_text(f"{fate} {place / 'objects' if fate == 'garbled' else place}")
 
     def mount_instead(self, place: Path, files: dict[str, str]) -> None:
         """Until the heal, its path has only these files."""
@@ -136,7 +140,7 @@ class Archives:
 
     def harm(self, both: bool = False) -> None:
         draw = self.rng.random() * (0.4 if both else 1)
-        if self.faults:
+        if self.faults or not self.fleet.theme.storms_harm_archives:
             return
         if draw < 0.15 and not self.fleet.theme.buckets:
             self.lie()
@@ -186,8 +190,7 @@ def mend(fleet: Fleet) -> None:
 
 def export(fleet: Fleet, place: Path, signer: Node, part: str) -> None:
     """Exports a part from one archive, replays that, and reads the part at a plant at the same basis."""
-    stamp, file = {"node": place.name, "t0": now()}, fleet.root / "archived"
-    file.unlink(missing_ok=True)
+    stamp, file = {"node": place.name, "t0": now()}, fleet.root / f"archived-{sha(part.encode())[:12]}"
     made = cli("archive", "export", *fleet.archive_options(place), "--data", signer.data, "--output", file, part)
     event: Json = stamp | {"is": "archived", "part": part, "basis": None, "said": made.stderr[-400:].decode()}
     if not made.returncode:

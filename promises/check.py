@@ -11,17 +11,24 @@ import check_aged
 import check_current
 import check_end
 import check_equals
+import check_eras
 import check_fresh
+import check_frontiers
 import check_lots
 import check_members
 import check_orders
 import check_photos
+import check_reach
 import check_reads
 import check_saved
 import check_service
 import check_shown
+import check_sick
+import check_stamps
+import check_streams
 import check_struck
 import check_tables
+import check_tablets
 from checking import Judge
 from record import Record, load
 
@@ -34,6 +41,7 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_saved.pieces,
     check_equals.equal_patches,
     check_shown.shown,
+    check_shown.shrinking,
     check_reads.positions,
     check_reads.readings,
     check_reads.finalised_laws,
@@ -43,6 +51,24 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_reads.pages,
     check_fresh.freshness,
     check_fresh.blind,
+    check_frontiers.framed,
+    check_frontiers.hashes,
+    check_reach.copies,
+    check_reach.touch,
+    check_reach.behind,
+    check_reach.empty,
+    check_reach.restarts,
+    check_tablets.components,
+    check_tablets.offline,
+    check_tablets.stranded,
+    check_streams.answers,
+    check_streams.turns,
+    check_stamps.stamps,
+    check_sick.sick_plants,
+    check_sick.stops,
+    check_eras.writers,
+    check_eras.drops,
+    check_eras.searches,
     check_orders.receipts,
     check_orders.turns,
     check_orders.recalls,
@@ -66,6 +92,7 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_tables.wholes,
     check_members.counting,
     check_members.founding,
+    check_members.finalising,
     check_members.forces,
     check_members.majorities,
     check_members.sites,

@@ -3,11 +3,15 @@
 from collections.abc import Callable
 
 from check_service import has_damage
+from check_tablets import certain_forks
 from checking import Judge
 from lane import heads
 from laws import reach
-from parts import RECALLS, WATCHED_TABLETS
+from parts import PEOPLE, RECALLS, WATCHED_TABLETS
 from record import Json
+
+IDLE_BYTES, IDLE_ROUND_TRIPS = 4096, 6
+NO_PARTS = (RECALLS, PEOPLE)  # These are listed only if something is amiss there.
 
 
 def agreement(judge: Judge) -> None:
@@ -74,8 +78,10 @@ def files(judge: Judge) -> None:
     for file in judge.record.of("file"):
         right = file["code"] == 200 if file["sound"] else file["code"] in (400, 422) and file["error"]
         judge.demand("P5 refused", right, f"{file['case']}: {file['code']} {file.get('error')}")
+    due = set() if judge.record.theme["hosts"] else {"FORGED/first", "FORGED/sound"}
     admitted = {part for part in judge.record.trails if part.startswith("FORGED/")}
-    judge.demand("P5 refused", admitted == {"FORGED/first", "FORGED/sound"}, f"admitted: {admitted}")
+    is_right = admitted <= due if judge.losses.of("disaster") else admitted == due
+    judge.demand("P5 refused", is_right, f"admitted: {admitted}")
     for status in judge.rest["statuses"] + judge.record.of("status"):
         unfair = [it for it in status.get("refusals", []) if it["peer"]]
         unfair = [it for it in unfair if not (judge.losses.of("revoke") and "revoked" in it["reason"])]
@@ -89,6 +95,11 @@ def costs(judge: Judge) -> None:
             answer, asked_for = sync["answer"], 34 * judge.rest["statuses"][0].get("photos_missing", 0)
             cost = answer and answer["bytes_sent"] + answer["bytes_received"]
             judge.demand("P7 cost", answer and cost <= limit + asked_for, str(sync))
+    for sync in judge.record.of("idle-sync"):
+        answer, asked_for = sync["answer"], 34 * judge.rest["statuses"][0].get("photos_missing", 0)
+        is_cheap = answer and answer["bytes_sent"] + answer["bytes_received"] <= IDLE_BYTES + asked_for
+        is_idle = is_cheap and answer["sent"] == answer["received"] == 0 and answer["round_trips"] <= IDLE_ROUND_TRIPS
+        judge.demand("P7 cost", is_idle, str(sync))
 
 
 def is_spoiled(judge: Judge, part: str) -> bool:
@@ -100,7 +111,7 @@ def is_spoiled(judge: Judge, part: str) -> bool:
 
 def matches(judge: Judge, part: str, query: Json) -> bool:
     state = judge.last[part]
-    if part == RECALLS and state.status == "in-work":  # It is listed only if something is amiss there.
+    if part in NO_PARTS and state.status == "in-work":
         return False
     tests: dict[str, Callable[[str], bool]] = {
         "status": lambda status: state.status == status,
@@ -126,7 +137,9 @@ def searches(judge: Judge) -> None:
         judge.demand("listings", rows == found[query], f"{query} at {search['node']}: {set(rows) ^ set(found[query])}")
     above = {part: set(state.installed_in) for part, state in judge.last.items()}
     for uses in judge.record.of("uses"):
-        is_right = uses["parts"] is not None and set(uses["parts"]) == reach(above, [uses["part"]])
+        states = {part: judge.last.get(part) for part in reach(above, [uses["part"]])}
+        due: Json = {part: [it.status, it.shown_in] if it else [None, []] for part, it in states.items()}
+        is_right = due == {row["part"]: [row["status"], row["installed_in"]] for row in uses["rows"] or []}
         kinds = judge.lanes[uses["part"]].kinds  # A name with only rejected orders is taken for a typo.
         judge.demand("uses", is_right if kinds["patch"] | kinds["accepted"] else uses["code"] == 404, str(uses))
 
@@ -134,7 +147,7 @@ def searches(judge: Judge) -> None:
 def changed_since_listing(judge: Judge, node: str) -> set[str]:
     """The parts that surely changed at the node after its feed's last listing, so that the feed must give them."""
     record = judge.record
-    refused = max((it["t1"] for it in record.of("stale") if it["node"] == node), default=0)
+    refused = max((it["t1"] for it in record.of("stale") + record.of("feed-begun") if it["node"] == node), default=0)
     pages = (it["t0"] for it in record.of("changes") if it["node"] == node and it["t0"] > refused)
     listed, calls = min(pages, default=0), record.of("order") + record.of("record")
     names = [(call.get("key") or call["name"], call["t0"] > listed) for call in calls]
@@ -159,7 +172,7 @@ def feeds(judge: Judge) -> None:
         for part in final["readings"]:
             node, state = final["node"], judge.last[part]
             row = lasts.get(node, {}).get(part, {})
-            if part == RECALLS and state.status == "in-work" and not row:  # The first listing leaves it out.
+            if part in NO_PARTS and state.status == "in-work" and not row:  # The first listing leaves it out.
                 continue
             # The feed names a component only for a released assembly.
             is_named = state.status == "released" and state.components and is_spoiled(judge, part)
@@ -171,7 +184,10 @@ def feeds(judge: Judge) -> None:
 
 def forks(judge: Judge) -> None:
     forkable = {fault["node"] for fault in judge.losses.lost + judge.losses.of("clone")}
-    due = set()
+    for status in judge.record.of("status"):
+        forked = {fork["name"] for fork in status["forks"]}
+        judge.demand("forks", forked <= forkable, f"{status['node']} reports forks of {forked}")
+    due = certain_forks(judge)
     for clone in judge.losses.of("clone"):
         later = [shift for shift in judge.record.answered("record") if shift["t0"] > clone["t"] + 1]
         lines = [(shift["node"], judge.patches.get(shift["patches"][0]["source"])) for shift in later]

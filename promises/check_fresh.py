@@ -1,20 +1,23 @@
 """P1, P3, P8 and P9: no answer may lack what was already promised to be at its node."""
 
+import math
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import reduce
-from itertools import combinations
+from itertools import pairwise
 from typing import NamedTuple
 
 from checking import Judge, parts_of, place, releases, stays_queued, true_time
 from lane import Lane, bits, heads
 from laws import State
-from parts import CHANGING_LISTS, FOLLOWED
+from parts import CHANGING_LISTS, CROWD, FOLLOWED
 from record import Json
 
 Promise = tuple[object, ...]  # The check's name, and whom it binds.
 TOUCH_S, BEHIND_S, FETCH_S, WARM_S = 5, 0.99, 0.49, 2
 LET_GO_S = 0.5  # How far the letting go may be from its line in the log, and from the stamps of the calls around it.
+STUCK_SPREADS_S = 5  # By then every plant in reach has a copy of a suffix that one of them has deferred.
 LETS_GO = "lets go"
 CHANGES = ("join", "retire", "replace", "revoke")  # The faults that change who counts.
 
@@ -52,6 +55,21 @@ def sights(judge: Judge) -> Iterator[tuple[Lane, Json, int]]:
             yield judge.lanes[part], call, entries
 
 
+class Shown:
+    """All that each life of a node had shown of a part, over time."""
+
+    def __init__(self, judge: Judge) -> None:
+        self.rows = defaultdict[tuple[str, int, str], list[tuple[float, int]]](list)
+        for lane, call, entries in sights(judge):
+            rows = self.rows[call["node"], call["life"], lane.part]
+            rows.append((call["t1"], entries | (rows[-1][1] if rows else 0)))
+
+    def before(self, node: str, life: int, part: str, time: float) -> int:
+        rows = self.rows.get((node, life, part), [])
+        count = bisect_left(rows, time, key=lambda row: row[0])
+        return rows[count - 1][1] if count else 0
+
+
 def is_release(call: Json) -> bool:
     return call["is"] == "order" and releases(call) and call["answer"]["verdict"] == "accepted"
 
@@ -64,15 +82,23 @@ def must_build_on(lane: Lane, call: Json) -> int:
 
 
 def settled_repeats(lane: Lane, entries: int, lacking: int) -> int:
-    """The failures among `lacking` that are left to a copy under `entries`, if the part reads released with them too."""
+    """The failures among `lacking` for which another copy under `entries` stands."""
     copies = [n for n in bits(lacking) if "source" in lane.lines[n]]
     copies = [n for n in copies if any(entries >> m & 1 for m in lane.sourced[lane.lines[n]["source"]])]
-    if (
-        not copies
-        or (whole := State(lane, reduce(int.__or__, (lane.pasts[n] for n in copies), entries))).status != "released"
-    ):
-        return 0
-    return sum(1 << n for n in copies if lane.lines[n]["id"] in whole.repeated_findings)
+    whole = State(lane, with_pasts(lane, entries | lacking)) if copies else None
+    return sum(1 << n for n in copies if whole and lane.lines[n]["id"] in whole.repeated_findings)
+
+
+def with_pasts(lane: Lane, entries: int) -> int:
+    return reduce(int.__or__, (lane.pasts[n] for n in bits(entries)), 0)
+
+
+def judge_against_all(judge: Judge, lane: Lane, call: Json, entries: int, held: int) -> None:
+    """A release that leaves out patches which its plant held must be right with all of them too."""
+    if held & ~entries & lane.kinds["patch"] and call["steps"][-1] == {"kind": "release", "part": lane.part}:
+        whole = State(lane, entries | with_pasts(lane, held & ~entries & lane.kinds["patch"]))
+        told = f"{place(call)} left out patches that its plant held, and {lane.part} reads {whole.status} with them"
+        judge.demand("failures stop releases", whole.status == "released", told)
 
 
 def is_blind_hold(judge: Judge, lane: Lane, call: Json, entries: int, last: Json | None) -> bool:
@@ -92,7 +118,7 @@ def is_blind_hold(judge: Judge, lane: Lane, call: Json, entries: int, last: Json
 
 def is_followed(judge: Judge, node: str, part: str, since: float, until: float) -> bool:
     """The part was surely on the tablet's list for all of that time."""
-    if part not in FOLLOWED or node not in CHANGING_LISTS:
+    if part not in FOLLOWED or node not in CHANGING_LISTS and not node.startswith(CROWD):
         return part in FOLLOWED
     lists = [it for it in judge.record.of("follow") if it["node"] == node and it["t0"] < until]
     lists = lists[max(0, sum(it["t1"] < since for it in lists) - 1) :]
@@ -102,7 +128,8 @@ def is_followed(judge: Judge, node: str, part: str, since: float, until: float) 
 
 def is_current(judge: Judge, call: Json, part: str) -> bool:
     """The node's list never lacked the part, or a plant has served the part since it last joined the list."""
-    if not call["node"].startswith(CHANGING_LISTS):  # A clone begins with the lanes that its origin had dropped.
+    # A clone begins with the lanes that its origin had dropped.
+    if not call["node"].startswith((*CHANGING_LISTS, CROWD)):
         return True
     syncs = (
         it for it in judge.losses.syncs if (it["is"], it["node"], it["life"]) == ("sync", call["node"], call["life"])
@@ -189,6 +216,70 @@ def of_syncs(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
             for sync in judge.losses.after(shift, syncs):
                 promise = ("failures stop releases", sync["peer"], sync["peer_life"])
                 timelines[line["part"]].append(Moment(sync["t1"], promise, entry, sync))
+                if sync["code"] != 200:
+                    timelines[line["part"]].append(
+                        Moment(sync["t1"] + STUCK_SPREADS_S, (*promise, "stuck"), entry, sync)
+                    )
+
+
+def of_chains(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
+    """P3 and P5: a plant that shows a patch shows its whole shift, and all that its tablet had acknowledged before on that disk."""
+    chains, origins = defaultdict[tuple[str, int], list[Json]](list), dict[str, Json]()
+    for shift in sorted(judge.record.answered("record"), key=lambda shift: shift["t1"]):
+        if shift["name"] not in judge.saved_again:
+            chains[shift["node"], shift["life"]].append(shift)
+            origins |= dict.fromkeys(shift["ids"], shift)
+    adopted = first_adoptions(judge)
+    seen, reached, owed = defaultdict[object, int](int), defaultdict[object, int](int), set[tuple[object, str]]()
+    for lane, call, entries in sights(judge):
+        if call["is"] != "read" or not call["node"].startswith("plant"):
+            continue
+        reader = call["node"], call["life"]
+        new, seen[reader, lane.part] = entries & ~seen[reader, lane.part], entries | seen[reader, lane.part]
+        new &= ~lane.marked(entries) if new & lane.pieces else -1
+        shifts = (origins.get(line["id"]) for line in lane.among(new & lane.kinds["patch"]))
+        for shift in {it["name"]: it for it in shifts if it}.values():
+            writer = shift["node"], shift["life"]
+            is_unbroken = call["t1"] < adopted.get(shift["node"].removesuffix("-clone"), math.inf)
+            count = bisect_left(chains[writer], shift["t0"], key=lambda it: it["t1"]) if is_unbroken else 0
+            earlier, reached[reader, writer] = (
+                chains[writer][reached[reader, writer] : count],
+                max(count, reached[reader, writer]),
+            )
+            for check, each in [("P3 whole shifts", shift), *(("P5 gaps", it) for it in earlier)]:
+                if (reader, each["name"]) not in owed:
+                    owed.add((reader, each["name"]))
+                    for part, id_ in {
+                        it["part"]: id_ for it, id_ in zip(each["patches"], each["ids"], strict=True)
+                    }.items():
+                        if part in timelines and (n := judge.lanes[part].index.get(id_)) is not None:
+                            timelines[part].append(Moment(call["t1"], (check, *reader), 1 << n, call))
+
+
+def first_adoptions(judge: Judge) -> dict[str, float]:
+    """For each writer, when something of it was first marked as a piece."""
+    lanes = (lane for lane in judge.lanes.values() if lane.kinds["accepted"])
+    marks = (step for lane in lanes for step in lane.effects(lane.all) if step["kind"] == "piece")
+    times = sorted(((true_time(judge, step["at"]), judge.names[step["writer"]]) for step in marks), reverse=True)
+    return {name: time for time, name in times}
+
+
+def of_new_disks(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
+    """A wiped or restored plant has all that every other plant had shown, and what an archive had when every plant was lost."""
+    losses, shown = judge.losses, Shown(judge)
+    for loss in (it for it in losses.lost if it["node"].startswith("plant") and it["fault"] != "wide"):
+        plant, time, life = loss["node"], loss["t"], loss["lost_life"] + 1
+        ready = min((it["t1"] for it in judge.reach.served[plant] if it["life"] == life), default=math.inf)
+        others = [(name, losses.life_at(name, time)) for name in judge.reach.plants(time) - {plant}]
+        if all(losses.life_at(name, ready) == its_life for name, its_life in others) and judge.reach.is_steady(
+            time, ready
+        ):
+            for part, timeline in timelines.items():
+                entries = reduce(int.__and__, (shown.before(*other, part, time) for other in others))
+                timeline += [Moment(time, ("P8 caught up", plant, life), entries, loss)] if entries else []
+    for event in (it for it in judge.record.of("in-archive") if it["basis"] and it["is_owed_at_once"]):
+        entries = judge.lanes[event["part"]].under(heads(event["basis"])) or 0
+        timelines[event["part"]].append(Moment(event["t"], ("P1 archived", "plant"), entries, event))
 
 
 def of_restores(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
@@ -200,12 +291,20 @@ def of_restores(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
             timeline.append(Moment(fault["t"], (*restored, fault["lost_life"] + 1), 0, fault, ("copy", n)))
 
 
-def binding(call: Json) -> list[Promise]:
+def binding(judge: Judge, call: Json) -> list[Promise]:
     node, life = call["node"], call["life"]
     promises: list[Promise] = [("P1 durable", node, life), ("P3 whole ticks", node, life), ("backups", node, life)]
     if not node.startswith("plant"):
         return [*promises, ("synced", node, life)]
-    promises += [("failures stop releases", node, life)] if is_release(call) else []
+    if is_release(call):
+        # A plant that starts must copy what is stuck first, so its own trouble is no excuse.
+        sound = judge.reach.plants(call["t0"]) - judge.reach.around(node, call["t0"], call["t1"])
+        sound = sound if judge.reach.is_plain(call["t0"], call["t1"]) else set()
+        promises += [("failures stop releases", it, judge.losses.life_at(it, call["t1"]), "stuck") for it in sound]
+        promises.append(("failures stop releases", node, life))
+    if call["is"] != "order" or is_release(call):  # A hold never waits for a search.
+        promises.append(("P1 archived", "plant"))
+    promises += [("P3 whole shifts", node, life), ("P5 gaps", node, life), ("P8 caught up", node, life)]
     return [*promises, ("P8 caught up", "plant"), ("P8 own orders", node)]
 
 
@@ -222,6 +321,8 @@ def freshness(judge: Judge) -> None:
     of_answers(judge, timelines)
     of_syncs(judge, timelines)
     of_restores(judge, timelines)
+    of_chains(judge, timelines)
+    of_new_disks(judge, timelines)
     of_budgets(judge, timelines)
     latest = (read for read in reversed(judge.record.answered("read")) if read["latest"])
     ready = {(read["node"], read["life"]): read["t1"] for read in latest}
@@ -239,16 +340,20 @@ def freshness(judge: Judge) -> None:
             elif call["code"] == 409:
                 # A plant that is still catching up may deny whatever its new disk has not shown.
                 life = call["node"], call["life"]
-                bounds = binding(call) if ready.get(life, time) < time else [("P1 durable", *life)]
+                bounds = binding(judge, call) if ready.get(life, time) < time else [("P1 durable", *life)]
                 unshown = entries & ~reduce(int.__or__, (owed[bound] for bound in bounds))
                 if not unshown and any(c["t"] < call["t0"] < c["ready"] for c in judge.losses.cuts(call["node"])):
                     judge.notes["bases denied by a plant that had cut its damaged log, and was not ready"] += 1
                 else:
                     judge.demand("P1 durable", unshown, f"{place(call)} denies a basis that it must hold")
             else:
-                for bound in binding(call):
+                bounds = binding(judge, call)
+                if is_release(call):
+                    judge_against_all(judge, lane, call, entries, reduce(int.__or__, (owed[it] for it in bounds)))
+                for bound in (it for it in bounds if owed[it] or it[0] != "P1 archived"):
                     lacking = owed[bound] & ~entries & must_build_on(lane, call)
-                    lacking &= ~settled_repeats(lane, entries, lacking) if lacking and is_release(call) else -1
+                    if lacking and is_release(call) and bound != ("P8 caught up", "plant"):  # That has spread.
+                        lacking &= ~settled_repeats(lane, entries, lacking)
                     line = lane.first(lacking) if lacking else {}
                     told = f"{call['is']} of {part} ({place(call)}) lacks {line.get('key') or line.get('source')}"
                     is_relayed = lacking and bound[0] == "P3 whole ticks" and took_from_a_tablet(judge, call)
@@ -256,7 +361,7 @@ def freshness(judge: Judge) -> None:
 
 
 def counted(judge: Judge, time: float) -> set[str]:
-    return {m["node"] for m in judge.record.of("member") if m["node"].startswith("plant") and m["t"] < time}
+    return judge.reach.plants(time)
 
 
 def held_by_most(judge: Judge, seen: list[tuple[Json, int]], time: float) -> int:
@@ -271,8 +376,10 @@ def held_by_most(judge: Judge, seen: list[tuple[Json, int]], time: float) -> int
     holders = [held[plant] for plant in plants if plant not in retired]
     lost = {loss["node"] for loss in judge.losses.lost if time <= loss["t"] < time + TOUCH_S}
     lasted = reduce(int.__or__, (held[plant] for plant in plants - lost), 0)
-    majorities = combinations(holders, len(plants) // 2 + 1)
-    return lasted & reduce(int.__or__, (reduce(int.__and__, most) for most in majorities), 0)
+    at_least = [-1] + [0] * len(plants)  # What so many plants had.
+    for entries in holders:
+        at_least[1:] = [more | fewer & entries for fewer, more in pairwise(at_least)]
+    return lasted & at_least[len(plants) // 2 + 1]
 
 
 def settled(judge: Judge, order: Json, since: float, *kinds: str) -> set[str]:
@@ -357,7 +464,7 @@ def blind(judge: Judge) -> None:
                 told = f"{place(order)} heard {heard} of {plants}, and {lost} had lost a disk in that split"
                 judge.demand("P9 no help in doubt", 2 * (len(heard) - 1) > len(plants), told)
     for order in judge.record.of("order"):
-        if order.get("problem") == "out-of-touch":
+        if order.get("problem") == "out-of-touch" and not order.get("is_behind_a_refusal"):
             waited = order["t1"] - order["t0"]
             right = needs_touch(order) and waited < 40 and (waited > 29.5 or is_in_the_way(judge, order))
             judge.demand(

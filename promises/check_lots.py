@@ -6,8 +6,10 @@ from collections import defaultdict
 from check_fresh import is_release, sights
 from checking import Judge, place
 from laws import State, label, renewals
-from parts import RECALLS
+from parts import RECALLS, STAMPED
 from record import Json
+
+IN_LOTS = ("LOT/", STAMPED)  # The parts with one person's stamps are recalled like a lot.
 
 
 def is_of(state: State | None, having: Json) -> bool:
@@ -37,7 +39,7 @@ def releases(judge: Judge) -> None:
         return entries
 
     for order, own, n in judge.decided():
-        if order["steps"][-1] != {"kind": "release", "part": own.part} or not own.part.startswith("LOT/"):
+        if order["steps"][-1] != {"kind": "release", "part": own.part} or not own.part.startswith(IN_LOTS):
             continue
         below = [judge.state(it["part"], it["basis"]) for it in own.lines[n]["named"]]
         read = [(own, own.pasts[n]), *((state.lane, state.entries) for state in below if state)]
@@ -69,7 +71,7 @@ def holds(judge: Judge) -> None:
             is_due = is_covered and begun.get(hold["recall"]) == hold["having"]
             is_due = is_due and (hold["recall"] not in ended or hold["recall"] not in state.holds)
             judge.demand("lot spares the rest", is_due, f"{part} is held for {hold['having']}")
-        for id_, having in begun.items() if part.startswith("LOT/") else []:
+        for id_, having in begun.items() if part.startswith(IN_LOTS) else []:
             if id_ not in ended and is_of(state, having):
                 judge.demand("lot held", id_ in state.holds or id_ in lifted(state), f"{part} of {having} ends free")
 

@@ -34,7 +34,9 @@ def founding(judge: Judge) -> None:
 def forces(judge: Judge) -> None:
     """The runner goes by the plants' statuses. Here its own faults must show that half of the plants had lost their seats."""
     for force in (it for it in judge.record.of("command") if it["verb"] == "found --force"):
-        last = [barrier for barrier in judge.losses.barriers if barrier["t1"] < force["t"]][-1]
+        barriers = (it for it in judge.record.of("barrier") if it["held"] and it["whole"] and it["t1"] < force["t"])
+        start = max(it["t"] for it in judge.record.of("member"))
+        *_, last = {"healed": start + 1e-3, "t0": start}, *barriers
         harms = [it for it in judge.losses.lost + judge.losses.of("revoke") if last["healed"] < it["t"] < force["t"]]
         harms += [it for it in judge.losses.of("clone") if it["t"] < force["t"]]
         lost = {it["node"].removesuffix("-clone") for it in harms} | set(last.get("in_doubt", []))
@@ -71,3 +73,13 @@ def sites(judge: Judge) -> None:
         judge.demand("P1 sites", order["shown"], f"no other site shows {order['key']} of {order['node']}")
     for start in judge.record.of("site-start"):
         judge.demand("a site starts", start["took"] and start["seconds"] < SITE_START_S, str(start))
+
+
+def finalising(judge: Judge) -> None:
+    """A fleet is finalised exactly if no plant runs the last release."""
+    tries = judge.record.of("finalising")
+    for event in (it for it in tries if it["old"]):
+        is_named = all(name in event["said"] for name in event["old"])
+        judge.demand("finalising waits for old plants", event["exit"] == 1 and is_named, str(event))
+    for status in (it for it in judge.rest["statuses"] if tries):
+        judge.demand("finalising waits for old plants", status["finalised"], f"{status['node']} ends not finalised")

@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 
 from check_fresh import is_release, sights
+from check_stamps import judge_step
 from checking import Judge, place, stays_queued, true_time
 from lane import Lane, heads
 from laws import State, instant, renewals
@@ -67,6 +68,8 @@ def rejection(judge: Judge, state: State, step: Json, receipt: Json) -> str | No
         case "lift":
             holds = [id_ for id_, hold in state.holds.items() if step["hold"] in (id_, hold["ref"])]
             reasons = {"no-such-hold": not holds, "ambiguous-ref": len(holds) > 1}
+            if not any(reasons.values()):
+                return judge_step(state, step)[0]
         case "dispose":
             finding = step["finding"]
             reasons = {"no-such-finding": finding not in state.findings, "scrapped": finding in state.scrapped}
@@ -92,13 +95,12 @@ def rejection(judge: Judge, state: State, step: Json, receipt: Json) -> str | No
                 "unjudged-value": state.unjudged,
             }
             if not any(reasons.values()):
-                return components(judge, state, receipt)
+                return judge_step(state, step)[0] or components(judge, state, receipt)
     return next((reason for reason, applies in reasons.items() if applies), None)
 
 
 def judge_receipt(judge: Judge, lane: Lane, n: int) -> None:
-    receipt, steps = lane.lines[n], lane.steps[n]
-    before = lane.pasts[n] & ~(1 << n) & ~(1 << lane.index.get(receipt["parents"][0], n))
+    receipt, steps, before = lane.lines[n], lane.steps[n], lane.before(n)
     for k, step in enumerate(steps):
         failed = step["index"] == receipt.get("step")
         is_plain = step["kind"] in ("hold", "revise", "piece") and "expect" not in step and not failed
@@ -144,6 +146,8 @@ def turns(judge: Judge) -> None:
     stalls = judge.losses.of("pause") + [loss for loss in judge.losses.lost if "kept_before" in loss]
     for line in lines.values():
         for first, lane, n in (it for it in line if it[0]["t1"] - it[0]["t0"] > 1):
+            if first.get("is_streamed"):  # It gives way to single orders, and `check_streams.py` judges its turn.
+                continue
             if not any(it["node"] == first["node"] and first["t0"] - 30 < it["t"] < first["t1"] for it in stalls):
                 for later, _, m in (it for it in line if first["t0"] + 1 < it[0]["t0"] < first["t1"]):
                     tries = abandoned[later["node"], later["key"]]

@@ -3,9 +3,10 @@
 import hashlib
 from collections import defaultdict
 
+from check_tablets import is_served
 from checking import Judge, place
 from laws import WORST_FIRST, reach
-from parts import CHANGING_LISTS, LAWS, SHOP, UNFINALISED_LAWS
+from parts import LAWS, SHOP, UNFINALISED_LAWS
 from record import Json
 from sharing import for_each_part
 
@@ -64,6 +65,8 @@ def may_lack_the_decree(
     if loss := judge.losses.began_with(node, life):
         kept = "kept_life" in loss
         return not kept or may_lack_the_decree(judge, node, loss["kept_life"], loss["kept_before"], finalised)
+    if judge.record.theme["begins_old"]:
+        return True
     origin = node.removesuffix("-clone")
     cloned = (it["t"] for it in judge.losses.of("clone") if it["node"] == origin != node)
     return any(may_lack_the_decree(judge, origin, judge.losses.life_at(origin, t), t, finalised) for t in cloned)
@@ -72,13 +75,22 @@ def may_lack_the_decree(
 def finalised_laws(judge: Judge) -> None:
     """spec/laws.md: the fleet is finalised, so only a wiped tablet that has yet to get the decree goes by the earlier laws."""
     calls = [it for it in judge.record.answered("read") if not it.get("chose_laws")]
+    taken = {it["hash"]: it["t0"] for it in reversed(judge.record.of("hash"))}
+    calls = [
+        it | {"t0": taken[it["frontier"]]} if "frontier" in it else it for it in calls
+    ]  # It has the decree or not.
     calls += [it for it in judge.record.of("export") if it.get("laws")]
     proofs = [it for it in calls if it["laws"] == LAWS]
-    proofs += [it for it in judge.record.answered("sync") if it["peer"].startswith("plant")]
+    decree = next((it for it in judge.record.of("finalising") if not it["exit"]), None)
+    since, spread = (decree["t0"], judge.losses.spread_by(decree["t1"])) if decree else (0, 0)
+    proofs += [it for it in judge.record.answered("sync") if it["peer"].startswith("plant") and spread < it["t0"]]
     finalised = {(it["node"], it["life"]): it["t1"] for it in sorted(proofs, key=lambda it: -it["t1"])}
     for call in calls:
         is_early = call["laws"] == UNFINALISED_LAWS and call["node"].startswith("tablet")
-        if is_early and may_lack_the_decree(judge, call["node"], call["life"], call["t0"], finalised):
+        if call["t0"] < spread:
+            is_due = call["laws"] == UNFINALISED_LAWS or since < call["t1"]
+            judge.demand("laws 6", is_due, f"{place(call)} goes by laws {call['laws']} before the fleet is finalised")
+        elif is_early and may_lack_the_decree(judge, call["node"], call["life"], call["t0"], finalised):
             judge.notes["readings by laws 5 at a wiped tablet that had not synced"] += 1
         else:
             judge.demand("laws 6", call["laws"] == LAWS, f"{place(call)} goes by laws {call['laws']}")
@@ -103,14 +115,6 @@ def ever_installed(judge: Judge, assembly: str) -> set[str]:
     return {it["part"] for it in lane.effects(lane.all) if it["kind"] == "install" and it["assembly"] == assembly}
 
 
-def may_be_stale(judge: Judge, call: Json) -> bool:
-    """The tablet's list changes, or no plant has served the tablet since it lost its disk."""
-    syncs = (it for it in judge.record.answered("sync") if (it["node"], it["life"]) == (call["node"], call["life"]))
-    is_served = any(it["peer"].startswith("plant") and it["t1"] < call["t0"] for it in syncs)
-    is_restored = call["node"].startswith("tablet") and call["life"] > 0
-    return call["node"].startswith(CHANGING_LISTS) or is_restored and not is_served
-
-
 def deep_reads(judge: Judge) -> None:
     for deep in judge.record.of("deep"):
         parts: Json = deep["answer"]["parts"]
@@ -124,7 +128,8 @@ def deep_reads(judge: Judge) -> None:
         worst = min([*own.values(), *["contested"] * bool(cycle)], key=WORST_FIRST.index)
         statuses = all(held["status"] in (own[p], "contested" * (p in cycle)) for p, held in parts.items() if held)
         # A released component that is stale shows as not held, and its own components are still read.
-        dropped = [part for part, held in parts.items() if not held] if may_be_stale(judge, deep) else []
+        unheld = (part for part, held in parts.items() if not held and deep["node"].startswith("tablet"))
+        dropped = [part for part in unheld if not is_served(judge, deep, part)]
         reached = reach(below, [deep["part"]])
         allowed = reach(below | {part: ever_installed(judge, part) for part in dropped}, [deep["part"]])
         right = statuses and reached <= parts.keys() <= allowed
@@ -160,15 +165,29 @@ def pages(judge: Judge) -> None:
         if state := judge.state(paged["part"], paged["basis"]):
             ids = "".join(line["id"] for line in state.lane.among(state.entries))
             judge.demand("paged trails", hashlib.sha256(ids.encode()).hexdigest() == paged["ids"], place(paged))
+    statuses, losses = dict[tuple[str, str], str](), judge.losses
     for listing in judge.record.of("listing"):
-        parts = [row["part"] for row in listing["rows"]]
-        judge.demand("listings", len(set(listing["frontiers"])) == 1 and parts == SHOP, place(listing))
+        parts, frontier = [row["part"] for row in listing["rows"]], listing["frontiers"][0]
+        are_lost = any(
+            it["t"] < listing["t1"] and listing["t0"] < losses.spread_by(it["t"]) for it in losses.of("disaster")
+        )
+        due = [part for part in SHOP if part in parts or not are_lost]
+        judge.demand("listings", set(listing["frontiers"]) == {frontier} and parts == due, place(listing))
+        is_same = all(
+            statuses.setdefault((frontier, it["part"]), it["status"]) == it["status"] for it in listing["rows"]
+        )
+        judge.demand("listings", is_same, f"{place(listing)} differs from another listing at its frontier")
     for framed in judge.record.of("framed"):
         judge.demand("P2 same frontier", len(set(framed["shas"])) <= 1 >= len(set(framed["statuses"])), str(framed))
     for page in judge.record.of("changes"):
         for change in page["changes"]:
             if state := judge.state(change["part"], change["basis"]):
                 judge.demand("feed", state.status == change["status"], f"{place(page)}: {change} is {state.status}")
+    for call in (it for it in judge.record.of("old-cursor") if it["node"].startswith("plant")):
+        loss = losses.began_with(call["node"], call["life"])
+        # With archives it may, if it gives each part that the cursor may lack. `check_end.feeds` judges that.
+        is_sound = loss and loss["fault"] != "wipe" or judge.has_archives
+        judge.demand("feed", is_sound, f"{place(call)} took a cursor from before a wipe")
     for stale in judge.record.of("stale"):
         pages = (page["t0"] for page in judge.record.of("changes") if page["node"] == stale["node"])
         given = max((time for time in pages if time < stale["t0"]), default=0)

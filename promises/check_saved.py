@@ -6,8 +6,9 @@ from collections import Counter, defaultdict
 
 from check_fresh import LET_GO_S, is_followed, lettings_go
 from check_shown import WRITES_NOTHING
-from checking import Judge, parts_of, place, true_time
+from checking import Judge, parts_of, place, releases, true_time
 from lane import bits, heads
+from parts import PEOPLE
 from record import Json
 
 HALF_MOVE = "adoption/move/"
@@ -95,7 +96,8 @@ def patches(judge: Judge) -> None:
         for patch, id_, line in zip(shift["patches"], shift["ids"], lines, strict=True) if shift["ids"] else []:
             if line:
                 shown = line | line.get("attachment", {})
-                judge.demand("P6 ids", line["id"] == id_ and patch.items() <= shown.items(), patch["source"])
+                is_own = judge.names[line["writer"]] == shift["node"].removesuffix("-clone")
+                judge.demand("P6 ids", line["id"] == id_ and patch.items() <= shown.items() and is_own, patch["source"])
                 if "photo" in patch:
                     photo(judge, shift, patch)
     judge.demand("P8 once", len(sent) == len(judge.patches), "the history has a patch that nobody sent")
@@ -148,7 +150,11 @@ def orders(judge: Judge) -> None:
             receipts[(key := lane.lines[n]["key"]), part].append(lane.lines[n])
             is_own = key.startswith(("revocation/", "twinlaw/recall/")) or {s["kind"] for s in steps} == {"piece"}
             is_own = is_own or key.startswith(HALF_MOVE)  # `half_moves` judges those.
+            is_own = is_own or part == PEOPLE and len(lane.steps) <= len(judge.record.of("grant"))
             judge.demand("P8 once", key in calls or is_own, f"{part} has order {key}, which nobody sent")
+            earlier = (lane.index[it["id"]] for it in receipts[key, part][:-1])
+            is_on_top = any(lane.pasts[n] >> m & 1 for m in earlier)
+            judge.demand("keys", not is_on_top, f"{part} has a receipt for {key} on top of another")
     for key, tries in calls.items():
         parts = parts_of(tries[0])
         lanes = [receipts[key, part] for part in parts]
@@ -159,6 +165,12 @@ def orders(judge: Judge) -> None:
         judge.demand("P8 once", len(copies) <= len({(call["node"], call["life"]) for call in tries}), told)
         if all(call.get("problem") in WRITES_NOTHING for call in tries):
             judge.demand("nothing written", not copies, f"{told}, but got only {tries[0]['problem']}")
+        if releases(tries[0]):
+            asked = {it.get("allow_stale") for it in tries if it.get("problem") not in WRITES_NOTHING}
+            for receipt in lanes[0]:
+                judge.demand(
+                    "P9 allow_stale", receipt.get("allow_stale") in asked, f"{told}, and was sent with {asked}"
+                )
         for call in (call for call in tries if call["answer"]):
             answer = call["answer"]
             kept = all(
@@ -226,6 +238,16 @@ def pieces(judge: Judge) -> None:
         if read["latest"] and read["node"].startswith("plant"):
             shown[read["part"]].append(read)
     losses = judge.losses
+    written = {
+        id_: it for it in judge.record.answered("record") if it["name"] not in judge.saved_again for id_ in it["ids"]
+    }
+    asked = min((it["t0"] for it in judge.record.of("operator")), default=math.inf)
+    for status in judge.record.of("status") + judge.rest["statuses"]:
+        if "t1" not in status or not losses.shown(status):
+            for part in status.get("adopted_parts") or []:
+                judge.demand(
+                    "pieces", judge.lanes[part].pieces, f"{status['node']} adopted in {part}, which has no mark"
+                )
     for part, lane in list(judge.lanes.items()):
         steps = ((n, step) for n in bits(lane.kinds["accepted"]) for step in lane.steps[n] if step["kind"] == "piece")
         for n, step in steps:
@@ -235,6 +257,12 @@ def pieces(judge: Judge) -> None:
             judge.demand("pieces", any(f["node"] == writer and f["t"] < at for f in faults), f"{told}, with no loss")
             left = losses.of("retire") + losses.of("clone") + [f for f in losses.of("revoke") if f["t"] < at]
             unasked = {fault["node"] + end for fault in left for end in ("", "-clone")}
+            judge.demand("pieces", all(run in lane.index for run in step["runs"]), f"{told}, which is not in that lane")
+            for shift in (
+                written[run] for run in step["runs"] if run in written and writer not in unasked and at < asked
+            ):
+                is_let_go = judge.record.theme["budgets"] and not is_followed(judge, writer, part, shift["t0"], at)
+                judge.demand("pieces", losses.own_copy_lost(shift, at) or is_let_go, f"{told}, while its writer had it")
             for read in shown[part]:
                 state = read["t1"] < at and not read["shows"]["pieces"] and judge.state(part, read["basis"])
                 if state and any(state.entries >> lane.index[run] & 1 for run in step["runs"] if run in lane.index):

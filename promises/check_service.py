@@ -1,9 +1,19 @@
 """Errors have a listed code and a cause, and nodes go on serving where the manual says that they do."""
 
+from check_tablets import may_be_withheld
 from checking import Judge, place
+from parts import PATIENCE_S
 from record import Json
 
 READY_LAG_S = 0.1
+STOPPING_S = 10  # The load drains a node for no longer.
+PART_READS = ("/v1/reading", "/v1/trail", "/v1/export")
+ONLY_AT = {
+    "no-such-photo": ("/v1/photo",),
+    "unreachable": ("/v1/sync",),
+    "stale-cursor": ("/v1/changes", "/v1/parts"),
+    "out-of-touch": ("/v1/orders", "/v1/order-stream", "/v1/found"),
+}
 CODES = {
     400: "bad-input wrong-role",
     401: "unauthorized",
@@ -26,8 +36,22 @@ def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]]) -> bo
         )
 
     match error["problem"]:
+        case code if code in ONLY_AT:
+            return error["path"] in ONLY_AT[code]
         case "storage" | "disk-full":
-            return befell("full-disk")
+            return befell("full-disk") or error["problem"] == "storage" and befell("hung-disk")
+        case "stopping":
+            asked = (it["t0"] for it in judge.record.of("end") if it["node"] == error["node"] and it["gently"])
+            own = (it["t"] for it in judge.record.of("reopened") if it["node"] == error["node"])
+            stops = (time for time in (*asked, *own) if time < error["t1"] + READY_LAG_S)
+            return any(error["t0"] < judge.reach.back(error["node"], time + STOPPING_S) for time in stops)
+        case "deferred" if error["node"].startswith("tablet") and error["path"] in PART_READS:
+            return "work list has changed" not in error["error"] or may_be_withheld(judge, error)
+        case "deferred" | "busy" if error["path"] == "/v1/patches":
+            return False
+        case "bad-input" if "withdrawn" in error["error"]:
+            recalls = (it for it in judge.record.of("order") if it["steps"][0].keys() >= {"stamp", "text"})
+            return any(it["t0"] < error["t1"] for it in recalls)
         case "damaged":
             return befell("flip") or any(f["node"] == error["node"] for f in judge.losses.of("wide"))
         case "archive-stalled":
@@ -66,6 +90,16 @@ def is_wiped(judge: Judge, backup: Json) -> bool:
     return bool(loss and loss["fault"] == "wipe")
 
 
+def is_unready_after_a_restore(judge: Judge, backup: Json) -> bool:
+    """The plant has run only once on the restored disk, so it cannot have been ready earlier."""
+    node, life = backup["node"], judge.losses.life_at(backup["node"], backup["began"])
+    loss, starts = judge.losses.began_with(node, life), judge.record.of("serving")
+    is_restored = node.startswith("plant") and loss and "kept_life" in loss
+    return bool(
+        loss and is_restored and sum(it["node"] == node and loss["t"] < it["t"] < backup["t"] for it in starts) == 1
+    )
+
+
 def is_catching_up(judge: Judge, backup: Json) -> bool:
     """docs/operating.md: `backup` fails while a node is catching up with a new disk.
 
@@ -100,7 +134,10 @@ def errors(judge: Judge) -> None:
         elif command["verb"] == "backup" and command["exit"] and is_catching_up(judge, command):
             judge.notes["backups that a node refused until it had caught up with a new disk"] += 1
         else:
-            is_empty = command.get("is_bare") and is_wiped(judge, command)  # Such a backup would replace a good one.
+            # Such a backup would replace a good one.
+            is_empty = command.get("is_bare") and (
+                is_wiped(judge, command) or is_unready_after_a_restore(judge, command)
+            )
             judge.demand("commands", command["exit"] == 0 and not is_empty, str(command))
 
 
@@ -127,6 +164,8 @@ def service(judge: Judge) -> None:
             if event["t0"] < order["t0"] and order["t1"] < event["t1"]:
                 told = f"{place(order)} has one copy, and only {event['dead']} is dead"
                 judge.demand("dead neighbour", order["answer"]["copies"] > 1, told)
+    for call in judge.record.of("patient"):
+        judge.demand("answered", call["code"] or call["t1"] - call["t0"] < PATIENCE_S - 1, f"{call} hung")
     for order in judge.record.of("order"):
         if order["key"].startswith("cut-off-"):
             judge.demand("cut off", order["code"] == 200, f"{place(order)}: {order['code']} {order.get('error')}")

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
+from check_fresh import Shown, is_followed
 from checking import Judge, parts_of, place
 from lane import heads
 from parts import BUSY, SHARED
@@ -72,3 +73,20 @@ def shown(judge: Judge) -> None:
         for count, call in enumerate(sorted(calls, key=lambda call: call["t1"]), 1):
             is_written = count <= sum(start < call["t1"] for start in starts[part])
             judge.demand("P1 shown", is_written, f"{place(call)} showed an entry of {part} that nobody wrote")
+
+
+def shrinking(judge: Judge) -> None:
+    """If a reading has a head that was later destroyed, only its count can show that it lacks what its node had shown."""
+    earlier = Shown(judge)
+    for read in (it for it in judge.record.answered("read") if it["latest"] and it["shows"]):
+        node, part = read["node"], read["part"]
+        may_let_go = (
+            node.startswith("tablet")
+            and judge.record.theme["budgets"]
+            and not is_followed(judge, node, part, 0, read["t1"])
+        )
+        if judge.lanes[part].under(heads(read["basis"])) is None and not may_let_go:
+            count = earlier.before(node, read["life"], part, read["t0"]).bit_count()
+            judge.demand(
+                "P1 durable", read["shows"]["entries"] > count, f"{place(read)} has no more than {count} entries"
+            )

@@ -5,8 +5,8 @@ The load strikes a file's values only by their ids, and each file has one row.
 
 import re
 
-from checking import Judge, place
-from lane import bits
+from checking import Judge, place, true_time
+from lane import Lane, bits
 from laws import State, instant
 from parts import STRUCK, STRUCK_HOLD
 from record import Json
@@ -39,11 +39,30 @@ def is_in_question(state: State, m: Json, void: Json) -> bool:
     return not (option in (NO_OPTION, AGAIN) and is_retest)
 
 
+def strikes(state: State) -> list[Json]:
+    return [it for it in state.of["void"] if "measurements" in it and not it["key"].startswith("revocation/")]
+
+
 def is_owed(state: State) -> bool:
-    voids = [it for it in state.of["void"] if "measurements" in it and not it["key"].startswith("revocation/")]
+    voids = strikes(state)
     doubted = [m["id"] for m in state.counting if any(is_in_question(state, m, void) for void in voids)]
     without = State(state.lane, state.entries, [{"kind": "void", "measurements": doubted}])
     return bool(without.unmeasured(state.in_force) - state.unmeasured(state.in_force))
+
+
+def is_due_then(judge: Judge, lane: Lane, n: int, hold: Json) -> bool:
+    """A tick need not build on a value that is still spreading. But each value that the hold names was loaded by then, and is in question."""
+    named = [id_ for id_ in named_in(hold) if id_ in lane.index]
+    state = State(lane, lane.pasts[n] | (lane.under(named) or 0))
+    loaded = {id_: it["t0"] for it in judge.record.of("struck-load") if it["part"] == lane.part for id_ in it["ids"]}
+    values, voids = (
+        [state.own[id_] for id_ in named if id_ in state.own],
+        [it for it in strikes(state) if it["id"] in named_in(hold)],
+    )
+    is_early = any(loaded.get(m["id"], 0) > true_time(judge, hold["at"]) for m in values)
+    return (
+        is_owed(state) and not is_early and all(any(is_in_question(state, m, void) for void in voids) for m in values)
+    )
 
 
 def holds(judge: Judge) -> None:
@@ -55,9 +74,7 @@ def holds(judge: Judge) -> None:
                 if step["kind"] == "release" and part.startswith(STRUCK):
                     judge.demand("struck stops releases", not is_owed(State(lane, lane.pasts[n])), told)
                 elif step["kind"] == "hold" and step.get("ref") == STRUCK_HOLD:
-                    # A tick need not build on a value that is still spreading.
-                    named = lane.under([id_ for id_ in named_in(step) if id_ in lane.index]) or 0
-                    judge.demand("struck spares the rest", is_owed(State(lane, lane.pasts[n] | named)), told)
+                    judge.demand("struck spares the rest", is_due_then(judge, lane, n, step), told)
         if part.startswith(STRUCK):
             count = sum(hold["ref"] == STRUCK_HOLD for hold in last.holds.values())
             if (is_due := is_owed(last)) and last.releases:

@@ -1,15 +1,17 @@
 """The plain load: orders, shifts with photos, reads, and probes for half a shift."""
 
 import base64
+import itertools
 import json
 import random
 from collections import Counter
 from collections.abc import Iterable
 
 import shop
+import watchers
 from calls import order
 from nodes import Fleet, Node, now, sha
-from parts import BUSY, CHANGING_LISTS, FOLLOWED, LAWS, SHARED, SHOP, revise
+from parts import BUSY, CHANGING_LISTS, FOLLOWED, LAWS, SHARED, SHOP, UNFINALISED_LAWS, revise
 from record import Json
 
 ONCE_KEYS = ("majority-", "patient-")
@@ -77,17 +79,17 @@ def reads(fleet: Fleet, rng: random.Random) -> None:
     while not fleet.stopping.wait(0.025):
         node = rng.choice(fleet.plants if rng.random() < 0.75 else fleet.tablets)
         if earlier and rng.random() < 0.35:
-            old = rng.choice(earlier)
-            node.read(old["part"], basis=old["basis"], laws=rng.choice([1, 2, 3, 4, 5, LAWS, LAWS, LAWS]))
+            old, latest = rng.choice(earlier), LAWS if fleet.is_finalised else UNFINALISED_LAWS
+            node.read(old["part"], basis=old["basis"], laws=rng.choice([1, 2, 3, 4, 5, latest, latest, latest]))
         elif (event := node.read(rng.choice(BUSY if rng.random() < 0.15 else FOLLOWED)))["code"] == 200:
             earlier.append(event)
 
 
 def probe(plant: Node, parts: list[str]) -> None:
     """Are the first, middle and last parts of one shift all there, or none, at one frontier?"""
-    stamp, frontier = plant.call("GET", "frontier", seconds=2)
-    if stamp["code"] == 200:
-        reads = [plant.read(part, frontier=json.loads(frontier)) for part in parts]
+    stamp, frontier = plant.frontier()
+    if frontier:
+        reads = [plant.read(part, frontier=frontier) for part in parts]
         marked = all(read["shows"]["pieces"] for read in reads if read["code"] == 200)
         codes = [read["code"] for read in reads]
         plant.events.append(stamp | {"is": "probe", "parts": parts, "codes": codes, "marked": marked})
@@ -117,8 +119,9 @@ def make_shift(rng: random.Random, name: str, size: int, shared: list[str]) -> l
     return patches
 
 
-def send(tablet: Node, name: str, body: bytes) -> tuple[Json, Json | None]:
-    stamp, answer = tablet.call("POST", "patches", body, 15, Content_Type="application/x-ndjson", Idempotency_Key=name)
+def send(tablet: Node, key: str | None, body: bytes) -> tuple[Json, Json | None]:
+    headers = {"Content_Type": "application/x-ndjson"} | ({"Idempotency_Key": key} if key else {})
+    stamp, answer = tablet.call("POST", "patches", body, 15, **headers)
     return stamp, json.loads(answer) if stamp["code"] == 200 else None
 
 
@@ -130,9 +133,10 @@ def record(
     size: int,
     more: Iterable[Json] = (),
     is_plain: bool = False,
+    is_keyed: bool = True,
 ) -> Json:
     """Records one shift in one call. With no answer it is sent again under its key, but never to another disk."""
-    shared = [] if is_plain or tablet is fleet.bulk else [rng.choice(BUSY), *rng.sample(SHARED, 3)]
+    shared = [] if is_plain or tablet.name == "tablet-bulk" else [rng.choice(BUSY), *rng.sample(SHARED, 3)]
     life, began = tablet.life, now()
     for part in shared:
         tablet.read(part)
@@ -144,14 +148,18 @@ def record(
     for patch in patches:
         if attachment := patch.pop("attachment", None):
             patch["photo"] = sha(b"tl1b" + base64.b64decode(attachment["base64"]))
-    for _ in range(4):
-        stamp, answer = send(tablet, name, body)
+        if patch["kind"] == "stamp":  # A trail shows it in another form.
+            del patch["stamp"], patch["signature"]
+    told = {"is": "record", "name": name, "t0": began, "patches": patches, "ids": None, "is_keyed": is_keyed}
+    fleet.events.intend(tablet.unanswered() | told)
+    for _ in range(4 if is_keyed else 1):
+        stamp, answer = send(tablet, name if is_keyed else None, body)
         if answer or fleet.stopping.wait(0.5) or tablet.life != life:
             break
     ids = answer and answer["ids"] or None
     if answer and not ids:  # An earlier try was saved, and the tablet has let go of it since.
         stamp |= {"code": 0, "is_let_go": True}
-    event = stamp | {"is": "record", "name": name, "t0": began, "patches": patches, "ids": ids}
+    event = stamp | told | {"ids": ids}
     fleet.events.append(event)
     marks = [patches[n]["part"] for n in (0, size // 2, size - 1)] if size > 400 else []
     if ids and marks:
@@ -233,16 +241,36 @@ def carry_file(tablet: Node, plant: Node) -> None:
             tablet.events.append(stamp | told | {"is": "carried", "answer": json.loads(answer or "null")})
 
 
+def note_unsent(tablet: Node) -> None:
+    stamp, status = tablet.call("GET", "status", seconds=2)
+    if stamp["code"] == 200:
+        tablet.events.append(stamp | {"is": "unsent", "unsent": json.loads(status)["unsent"]})
+
+
+def trickle(fleet: Fleet, tablet: Node, rng: random.Random) -> None:
+    """Reads a part and writes one patch to it. At a connected tablet, those with no key ride along with its other messages."""
+    listed, pace = [part for part in SHARED if part not in tablet.unlisted], fleet.theme.trickle_s
+    for n in itertools.takewhile(lambda _: not fleet.stopping.wait(rng.uniform(0.2, 1.8) * pace), itertools.count()):
+        tablet.read(part := rng.choice(listed))
+        patches, name = make_shift(rng, "", 0, [part])[:1], f"trickle.{tablet.name}.{fleet.mark}{n}"
+        record(fleet, tablet, rng, name, 0, patches, is_plain=True, is_keyed=rng.random() < 0.3)
+        if rng.random() < 0.3:
+            note_unsent(tablet)
+
+
 def shifts(fleet: Fleet, tablet: Node, rng: random.Random) -> None:
     count, large, earlier = 0, rng.randrange(1, 60), []
     while not fleet.stopping.wait(rng.uniform(0.2, 1.6)):
+        if fleet.holding_back.is_set():
+            continue
         count += 1
         size = rng.choice([3_000, 10_000, 50_000]) if count == large else rng.choice([0, 0, 10, 100, 600])
-        shift = record(fleet, tablet, rng, f"{tablet.name}.{count}", size)
+        shift = record(fleet, tablet, rng, f"{tablet.name}.{fleet.mark}{count}", size)
         earlier += [shift] if shift["ids"] and size <= 600 else []
         draw = rng.random()
         if draw < (0.15 if tablet.peers else 0.5):
-            if tablet.sync(rng.choice(fleet.plants))["code"] == 200:
+            if tablet.sync(rng.choice(fleet.plants + fleet.afar))["code"] == 200:
+                watchers.deep(tablet, rng.choice(SHOP[:12]))
                 for part in rng.sample(FOLLOWED, 4) + [rng.choice(BUSY)]:
                     tablet.read(part)
         elif draw > 0.88:
@@ -256,6 +284,4 @@ def shifts(fleet: Fleet, tablet: Node, rng: random.Random) -> None:
             repeat(tablet, rng.choice(earlier[-8:]))
         if tablet.name in CHANGING_LISTS and rng.random() < 0.3:
             tablet.follow(tuple(rng.sample(FOLLOWED, len(FOLLOWED) // 2)))
-        stamp, status = tablet.call("GET", "status", seconds=2)
-        if stamp["code"] == 200:
-            fleet.events.append(stamp | {"is": "unsent", "unsent": json.loads(status)["unsent"]})
+        note_unsent(tablet)

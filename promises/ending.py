@@ -1,13 +1,16 @@
 """After the last fault: wait for rest, with no restart, and read everything back."""
 
+import itertools
 import json
 import os
 import random
 import subprocess
 import threading
 import time
+import zlib
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -17,24 +20,25 @@ import tables
 from calls import order
 from laws import WORST_FIRST
 from nodes import Fleet, Node, cli, now, sha, within
-from parts import BUILT, BUSY, FOLLOWED, RECALLS, SHARED, SHOP
+from parts import BUILT, BUSY, FOLLOWED, PEOPLE, RECALLS, SHARED, SHOP
 from record import Json
 from watchers import listing
 
 SETTLE_S, MENDING_S = 50, 25
 VERIFIED_EXPORTS = 3
+WITNESS_SPREADS_S = 5
 T = TypeVar("T")
 VERIFIER = os.environ.get("TWINLAW_VERIFIER")
 
 
 def trusted(fleet: Fleet) -> list[Node]:
-    return [tablet for tablet in fleet.tablets if tablet not in fleet.revoked]
+    return [tablet for tablet in fleet.tablets + fleet.crowd if tablet not in fleet.revoked]
 
 
 def at_rest(fleet: Fleet) -> bool:
     """Offline tablets sync. Connected ones must manage by their own link."""
-    offline = [tablet for tablet in [*trusted(fleet), fleet.bulk] if not tablet.peers]
-    with ThreadPoolExecutor(len(offline)) as pool:
+    offline = [it for it in fleet.nodes if it.role == "tablet" and not it.peers and it not in fleet.revoked]
+    with ThreadPoolExecutor(32) as pool:
         syncs = list(pool.map(lambda tablet: tablet.sync(random.choice(fleet.plants), 5, "end"), offline))
     plants = [plant.status() for plant in fleet.plants]
     return (
@@ -56,10 +60,10 @@ def adopt_stranded(fleet: Fleet) -> None:
     """The one thing that an operator does, and only where docs/troubleshooting.md asks for it."""
     plant = fleet.plants[0]
     for name in {suffix["writer"] for suffix in plant.status().get("stranded", [])}:
-        status = plant.status()
+        status, began = plant.status(), now()
         done = cli("adopt", "--data", plant.data, "--name", name)
         told = {"writer": name, "exit": done.returncode, "stranded": status["stranded"], "deferred": status["deferred"]}
-        fleet.events.append(told | {"is": "operator", "t": now()})
+        fleet.events.append(told | {"is": "operator", "t0": began, "t": now()})
 
 
 class Asker:
@@ -94,7 +98,7 @@ class Asker:
 
 
 def searches(fleet: Fleet, asker: Asker, parts: list[str]) -> None:
-    queries = [{"status": status} for status in WORST_FIRST] + [{"tag": "red"}, {"writer": fleet.tablets[1].writer}]
+    queries = [{"status": status} for status in WORST_FIRST] + [{"tag": "red"}, {"writer": fleet.tablets[1].writer}, {}]
     queries += [{"gauge": f"G-{n}"} for n in (0, 1, 2, 8, 14)] + [{"gauge": "G-1", "status": "escape"}]
     queries += [{"field": field} for field in ("lot=L-7", "heat=H-0-1", "heat=H-1-2")]
     plant = asker.node
@@ -102,8 +106,8 @@ def searches(fleet: Fleet, asker: Asker, parts: list[str]) -> None:
         fleet.events.append({"is": "search", "node": plant.name, "query": query, "rows": asker.rows(**query)})
     for part in SHOP[-8:] + [part for part in parts if part.startswith(BUILT)][:12]:
         stamp, body = asker.get("uses", part=part)
-        found = [row["part"] for row in json.loads(body)["parts"]] if stamp["code"] == 200 else None
-        fleet.events.append(stamp | {"is": "uses", "part": part, "parts": found})
+        rows = json.loads(body)["parts"] if stamp["code"] == 200 else None
+        fleet.events.append(stamp | {"is": "uses", "part": part, "rows": rows})
 
 
 def read_back(fleet: Fleet, asker: Asker, parts: list[str], photos: list[str]) -> None:
@@ -114,7 +118,9 @@ def read_back(fleet: Fleet, asker: Asker, parts: list[str], photos: list[str]) -
         return sha(prefix + body) if stamp["code"] == 200 else None
 
     event: Json = {"is": "final", "node": node.name, "readings": {part: digest("reading", part=part) for part in parts}}
-    event["trails"] = {part: digest("trail", part=part) for part in parts if hash(part) % 4 == 0 or part[0].isupper()}
+    event["trails"] = {
+        part: digest("trail", part=part) for part in parts if zlib.crc32(part.encode()) % 4 == 0 or part[0].isupper()
+    }
     event["photos"] = {photo: digest("photo", b"tl1b", id=photo) for photo in photos}
     if node.role == "tablet":
         trails = {part: node.get("trail", part=part) for part in parts}
@@ -126,12 +132,43 @@ def read_back(fleet: Fleet, asker: Asker, parts: list[str], photos: list[str]) -
 
 
 def costs(fleet: Fleet) -> None:
-    tablet, plant = [tablet for tablet in trusted(fleet) if not tablet.peers][-1], fleet.plants[0]
+    tablet, plant = (
+        [tablet for tablet in trusted(fleet) if not tablet.peers and tablet not in fleet.crowd][-1],
+        fleet.plants[0],
+    )
     tablet.follow(tuple(part for part in tablet.dropped or () if part != BUSY[0]))
     tablet.sync(plant, why="end")
     tablet.sync(plant, why="nothing-missing")
     order(plant, "last", [{"kind": "hold", "part": BUSY[0], "ref": "last", "text": "wait"}])
     tablet.sync(plant, why="one-missing")
+
+
+def history_hashes(fleet: Fleet) -> set[object]:
+    return {plant.status().get("history_hash") for plant in fleet.plants}
+
+
+def sync_idly(fleet: Fleet) -> bool:
+    """Each tablet syncs twice. False if a plant sealed a witness meanwhile, since something was missing then."""
+    before, pairs = history_hashes(fleet), list(zip(trusted(fleet), itertools.cycle(fleet.plants)))
+    for _ in range(2):
+        with ThreadPoolExecutor(8) as pool:
+            syncs = list(pool.map(lambda pair: pair[0].sync(pair[1], 20, "end"), pairs))
+    if is_idle := len(before | history_hashes(fleet)) == 1:
+        for sync in syncs:
+            fleet.events.append(sync | {"is": "idle-sync"})
+    return is_idle
+
+
+def last_statuses(fleet: Fleet) -> list[Json]:
+    """A plant seals a witness up to a minute after the last entry, and the hashes differ while that spreads."""
+    plants: list[Json] = []
+
+    def have_one_hash() -> bool:
+        plants[:] = [plant.status() | {"node": plant.name} for plant in fleet.plants]
+        return len({status.get("history_hash") for status in plants}) == 1
+
+    within(WITNESS_SPREADS_S, have_one_hash, 0.2)
+    return plants + [tablet.status() | {"node": tablet.name} for tablet in trusted(fleet)]
 
 
 def replays(fleet: Fleet, askers: dict[Node, Asker], rng: random.Random) -> None:
@@ -141,7 +178,11 @@ def replays(fleet: Fleet, askers: dict[Node, Asker], rng: random.Random) -> None
         for n, part in enumerate(rng.sample(SHOP, 8) + BUSY + rng.sample(SHARED, 7)):
             tablets = [tablet for tablet in trusted(fleet) if part not in (tablet.dropped or ())]
             node, file = rng.choice(fleet.plants + tablets), fleet.root / f"replayed-{n}"
-            file.write_bytes(askers[node].get("export", part=part)[1])
+            stamp, export = askers[node].get("export", part=part)
+            if any(f'"{it}" is owed' in stamp.get("error", "") for it in node.dropped or ()):
+                # A component that has left the tablet's list never gets its voids there.
+                export = node.get("export", part=part, as_held="true")[1]
+            file.write_bytes(export)
             runs.append((node, part, pool.submit(cli, "replay", file)))
             if VERIFIER and n < VERIFIED_EXPORTS:
                 runs.append((node, part, pool.submit(verify, VERIFIER, file)))
@@ -156,23 +197,32 @@ def verify(verifier: str, file: Path) -> subprocess.CompletedProcess[bytes]:
     return subprocess.run([verifier, file], capture_output=True, timeout=900, check=False)
 
 
-def finish(fleet: Fleet, rng: random.Random, ended: threading.Event) -> None:
+def come_to_rest(fleet: Fleet, rng: random.Random) -> bool:
     began = now()
     for tablet in fleet.revoked:
         clients.carry_file(tablet, rng.choice(fleet.plants))
-    for tablet in (tablet for tablet in fleet.tablets if tablet.dropped is None):
+    for tablet in (tablet for tablet in fleet.tablets + fleet.crowd if tablet.dropped is None):
         tablet.follow()
     if not within(SETTLE_S / 2, lambda: stays_at_rest(fleet), 0.5):
         adopt_stranded(fleet)
     rested = within(began + SETTLE_S - now(), lambda: at_rest(fleet), 0.5)
     # A photo may be gone with its promised copies. `P1 photos` judges that, once plants have had time to ask for it.
     within(min(15, began + SETTLE_S - now()), lambda: not any(p.status().get("photos_missing") for p in fleet.plants))
+    return rested
+
+
+def finish(fleet: Fleet, rng: random.Random, ended: threading.Event) -> None:
+    began, rested = now(), come_to_rest(fleet, rng)
     costs(fleet)
     rested = within(15, lambda: stays_at_rest(fleet), 0.3) and rested
     within(SETTLE_S, lambda: all(map(archives.has_settled, fleet.plants)), 0.5)
-    statuses = [node.status() | {"node": node.name} for node in fleet.plants + trusted(fleet)]
-    fleet.events.append({"is": "rest", "held": rested, "seconds": now() - began, "statuses": statuses})
+    rested = rested and within(SETTLE_S, lambda: sync_idly(fleet), 0.5)
+    fleet.events.append({"is": "rest", "held": rested, "seconds": now() - began, "statuses": last_statuses(fleet)})
     ended.set()
+    read_all_back(fleet, rng, fleet.root / "trails.jsonl")
+
+
+def read_all_back(fleet: Fleet, rng: random.Random, trails: Path) -> None:
     first, photos = fleet.plants[0], []
     askers = {node: Asker(node) for node in fleet.plants + trusted(fleet)}
     asker = askers[first]
@@ -181,8 +231,8 @@ def finish(fleet: Fleet, rng: random.Random, ended: threading.Event) -> None:
     )  # Pages may be refused if the fleet is not at rest, which is judged by itself.
     assert listed, f"{first.name} gave no listing"
     parts = [row["part"] for row in listed]
-    parts += [RECALLS] * (RECALLS not in parts and first.read(RECALLS)["code"] == 200)
-    with open(fleet.root / "trails.jsonl", "wb") as file:
+    parts += [part for part in (RECALLS, PEOPLE) if part not in parts and first.read(part)["code"] == 200]
+    with open(trails, "wb") as file:
         for part in parts:
             trail = asker.get("trail", part=part)[1]
             file.write(trail)
@@ -191,13 +241,18 @@ def finish(fleet: Fleet, rng: random.Random, ended: threading.Event) -> None:
             first.read(part)
     with ThreadPoolExecutor(8) as pool:
         jobs = [pool.submit(read_back, fleet, askers[plant], parts, photos) for plant in fleet.plants]
-        jobs += [pool.submit(read_back, fleet, askers[tablet], FOLLOWED, []) for tablet in trusted(fleet)]
+        for tablet in trusted(fleet):
+            followed = [part for part in FOLLOWED if part not in tablet.unlisted]
+            jobs.append(pool.submit(read_back, fleet, askers[tablet], followed, []))
         jobs += [pool.submit(tables.whole, plant) for plant in fleet.plants if not askers[plant].left]
         jobs += [pool.submit(searches, fleet, askers[plant], parts) for plant in fleet.plants]
     for job in jobs:
         job.result()
     if fleet.archives:
         archives.mend(fleet)
-        for part in rng.sample([it for it in parts if it.startswith("OLD/")], 20) + rng.sample(SHOP, 6) + BUSY[:1]:
-            archives.export(fleet, rng.choice(fleet.archives), rng.choice(fleet.plants + trusted(fleet)), part)
+        chosen = rng.sample([it for it in parts if it.startswith("OLD/")], 20) + rng.sample(SHOP, 6) + BUSY[:1]
+        places = rng.choices(fleet.archives, k=len(chosen))
+        signers = rng.choices(fleet.plants + trusted(fleet), k=len(chosen))
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(partial(archives.export, fleet), places, signers, chosen))
     replays(fleet, askers, rng)

@@ -1,1 +1,1 @@
-../faults/launcher.py
+../cases/launcher.py

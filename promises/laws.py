@@ -15,7 +15,7 @@ from functools import cache, cached_property, reduce
 from typing import NamedTuple
 
 from lane import Lane, is_stand_in
-from parts import DEMANDS, PLANS, RECALLS
+from parts import DEMANDS, PLANS, RECALLS, STAMP_FIELD
 from record import Json
 
 WORST_FIRST = ["escape", "scrapped", "contested", "held", "nonconforming", "in-work", "released"]
@@ -609,8 +609,13 @@ class State:
                 fields[name].add(text)
         return {name: sorted(texts) for name, texts in fields.items()}
 
+    def stamps(self) -> list[Json]:
+        return [it["stamp"] for it in self.patches["stamp"] + self.of["stamp"]]
+
     def has_field(self, name: str, text: str) -> bool:
         """Lots and listings compare plain forms. The load's texts differ from those only in case."""
+        if name == STAMP_FIELD:
+            return any(warrant["key"] == text for stamp in self.stamps() for warrant in stamp["warrants"])
         return text.lower() in map(str.lower, self.fields().get(name, []))
 
     def summary(self) -> Json:

@@ -13,7 +13,9 @@ class Losses:
     def __init__(self, record: Record) -> None:
         self.faults = record.of("fault")
         self.lost = [fault for fault in self.faults if "lost_life" in fault]
-        self.barriers = [barrier for barrier in record.of("barrier") if barrier["held"] and barrier["whole"]]
+        # Nothing has spread far enough to outlast the loss of every plant's disk.
+        disaster = max((fault["t"] for fault in self.of("disaster")), default=0)
+        self.barriers = [it for it in record.of("barrier") if it["held"] and it["whole"] and it["t0"] > disaster]
         self.syncs = record.answered("sync") + [file | {"t0": file["sent"]} for file in record.answered("carried")]
         self.tries = record.of("sync") + record.of("carried")
         self.delivered = [status for status in record.of("unsent") if not status["unsent"]]

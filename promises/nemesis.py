@@ -12,6 +12,7 @@ from pathlib import Path
 import power
 from archives import Archives
 from ending import Asker
+from net import Pair, both_ways
 from nodes import Fleet, Node, cli, now, within
 from parts import SHARED
 from record import Json
@@ -20,6 +21,8 @@ RECOVERY_S = 25
 AWAITS_OPERATOR = "twinlaw found --force"
 UNAIDED_S = 5
 HEAD_BYTES = 81_920
+KEY_FILES = ("key", "enrolment", "api-token", "first-decree")
+CUTS = ("reset", "silent", "one-way")
 
 
 class Nemesis:
@@ -27,6 +30,7 @@ class Nemesis:
         self.fleet, self.rng, self.count = fleet, rng, 0
         self.copies: dict[str, Json] = {}
         self.paused: list[Node] = []
+        self.lasting: list[Json] = []  # The faults whose `until` is the next heal.
         self.full: list[tuple[Node, Json]] = []
         self.away: list[Node] = []
         self.cut: Json = {}
@@ -43,6 +47,7 @@ class Nemesis:
 
     def image(self, node: Node, path: Path) -> None:
         """Copies the files of a frozen process."""
+        began = now()
         if node.process:
             self.signal(node, signal.SIGSTOP)
             tasks = Path(f"/proc/{node.process.pid}/task")
@@ -50,13 +55,14 @@ class Nemesis:
                 within(5, lambda: all(") T " in (task / "stat").read_text() for task in tasks.iterdir()), 0.005)
         shutil.copytree(node.data, path)
         self.signal(node, signal.SIGCONT)
+        self.fleet.events.append({"is": "frozen", "node": node.name, "t": began, "until": now()})
 
     def back_up(self, node: Node, path: Path) -> bool:
         began = now()
-        within(3, lambda: node.call("GET", "status")[0]["code"] == 200)
+        within(RECOVERY_S, lambda: node.call("GET", "status")[0]["code"] == 200)
         for record in node.data.glob("store/damaged-*") if "wide_damage" in self.fleet.theme.troubles else []:
             record.unlink()  # The operator accepts the loss.
-        done, after = cli("backup", "--data", node.data, "--output", path), node.status()
+        done, after = cli("backup", "--data", node.data, "--output", path, program=node.program), node.status()
         is_bare = not any(after.get(it) for it in (["ready"] if node.role == "plant" else ["entries", "deferred"]))
         self.command("backup", node, done.returncode, done.stderr, began=began, is_bare=is_bare and "role" in after)
         return not done.returncode
@@ -64,7 +70,7 @@ class Nemesis:
     def copy(self, node: Node) -> None:
         """Keeps either a `twinlaw backup`, or an image."""
         self.count += 1
-        path, began = self.fleet.root / f"copy-{self.count}", now()
+        path, began = self.fleet.root / f"copy-{self.fleet.mark}{self.count}", now()
         how = self.rng.choice(["backup", "backup", "image"])
         if how == "image":
             self.image(node, path)
@@ -72,31 +78,45 @@ class Nemesis:
             return
         if older := self.copies.get(node.name):
             shutil.rmtree(older["path"])
-        self.copies[node.name] = {"how": how, "path": str(path), "kept_life": node.life, "kept_before": began}
+        kept = {"kept_life": node.life, "kept_before": began, "kept_until": now()}
+        self.copies[node.name] = kept | {"how": how, "path": str(path)}
+
+    def rehearse_a_restore(self, node: Node) -> None:
+        """Backs the node up, and restores that to a folder which no node uses."""
+        backup, spare = (self.fleet.root / f"copy-{node.name}.{it}" for it in ("rehearsal", "spare"))
+        if self.back_up(node, backup):
+            done = cli("restore", backup, "--data", spare)
+            self.command("restore", node, done.returncode, done.stderr)
+            for path in (backup, spare):
+                shutil.rmtree(path, ignore_errors=True)
 
     def command(self, verb: str, node: Node, exit_: int, said: bytes, **more: object) -> None:
         told = {"verb": verb, "node": node.name, "t": now(), "exit": exit_, "said": said[-400:].decode()}
         self.fleet.events.append(told | more | {"is": "command"})
 
-    def lose_disk(self, node: Node, restore: float = 0.6) -> None:
+    def lose_disk(self, node: Node, restore: float = 0.6, stays_down: bool = False) -> None:
         node.kill()
         kept = self.copies.get(node.name) if self.rng.random() < restore else None
         self.note(f"restore-{kept['how']}" if kept else "wipe", node=node.name, lost_life=node.life, **(kept or {}))
         shutil.rmtree(node.data if kept else node.data / "store", ignore_errors=True)
+        if not kept and self.rng.random() < 0.5:  # Only its keys were kept somewhere else.
+            for file in (it for it in node.data.iterdir() if it.name not in KEY_FILES):
+                shutil.rmtree(file) if file.is_dir() else file.unlink()
         power.forget(node.machine)
         if kept and kept["how"] == "backup":
-            done = cli("restore", kept["path"], "--data", node.data)
+            done = cli("restore", kept["path"], "--data", node.data, program=node.program)
             assert done.returncode == 0, done.stderr
         elif kept:
             shutil.copytree(kept["path"], node.data)
         node.life, node.dropped = node.life + 1, None
-        node.start()
+        if not stays_down:
+            node.start()
         if node.role == "tablet":
             node.follow()
 
     def split(self, side: list[Node] | None = None, how: str | None = None) -> list[Node]:
         fleet, rng = self.fleet, self.rng
-        how = how or rng.choice(["silent", "reset", "one-way"])
+        how = how or rng.choice(CUTS)
         plants = rng.sample(fleet.plants, rng.randint(1, min(3, len(fleet.plants) - 1)))
         if fleet.theme.sites > 1 and rng.random() < 0.5:
             plants = [plant for plant in fleet.plants if plant.site == plants[0].site]
@@ -112,9 +132,65 @@ class Nemesis:
         pairs = [(a, b) for a in names for b in names if a != b]
         cut = {pair for pair in pairs if rng.random() < 0.2}
         delays = {pair: rng.choice([0.02, 0.1, 0.4, 1.5]) for pair in pairs if rng.random() < 0.3}
+        self.sever(cut, rng.choice(["reset", "silent"]), delays)
+
+    def sever(self, pairs: set[Pair], how: str, delays: dict[Pair, float] | None = None) -> None:
+        """Cuts just these links, in place of any earlier cut. With `one-way`, only the first of a pair is not heard."""
+        cut, delays = pairs if how == "one-way" else both_ways(pairs), delays or {}
         self.cut["until"] = now()
-        self.fleet.net.fray(cut, rng.random() < 0.5, delays)
+        self.fleet.net.fray(cut, how == "reset", delays)
         self.cut = self.note("fray", cut=sorted(cut), delays=[[*pair, delay] for pair, delay in delays.items()])
+
+    def narrow(self, node: Node, others: list[Node]) -> None:
+        """Until the heal, each of these links carries 400 kB a second each way."""
+        self.fleet.net.tell("narrow", both_ways({(node.name, other.name) for other in others}))
+        self.lasting.append(self.note("narrow", node=node.name))
+
+    def pause(self, node: Node) -> None:
+        if node.process and node not in self.paused:
+            self.signal(node, signal.SIGSTOP)
+            self.paused.append(node)
+            self.lasting.append(self.note("pause", node=node.name))
+
+    def hang_disk(self, node: Node) -> None:
+        Path(f"{node.data}.trouble").write_text("-1 0 0")
+        self.lasting.append(self.note("hung-disk", node=node.name))
+
+    def delete(self, node: Node, fault: str, *names: str) -> None:
+        node.kill()
+        for file in (it for it in node.data.glob("store/*") if it.name.startswith(names)):
+            file.unlink()
+        self.note(fault, node=node.name)
+        node.start()
+
+    def hit(self, node: Node, kind: str, others: list[Node] | None = None) -> None:
+        """Deals one named fault. A cut or a narrow line is towards `others`, which are all other plants by default."""
+        others = others or [plant for plant in self.fleet.plants if plant is not node]
+        if node in self.paused + self.away:
+            return
+        match kind:
+            case "kill" | "down":
+                node.kill()
+                self.note("kill", node=node.name)
+                if kind == "kill":
+                    node.start()
+            case "wipe" | "restore":
+                self.lose_disk(node, kind == "restore")
+            case "pause":
+                self.pause(node)
+            case "hang":
+                self.hang_disk(node)
+            case "unindex":
+                self.delete(node, kind, "index", "catalogue", "lane-heads")
+            case "unfloor":
+                self.delete(node, kind, "floor.")
+            case "flip":
+                self.flip(node)
+            case "narrow":
+                self.narrow(node, others)
+            case _:
+                assert kind in CUTS, kind
+                self.sever({(node.name, other.name) for other in others}, kind)
 
     def lose_sectors(self, node: Node) -> None:
         """Up to eight pages of a log, or a sector of any file, read as zeros or noise. Parity must restore them, so nothing is excused."""
@@ -164,7 +240,7 @@ class Nemesis:
 
     def slow_disk(self, node: Node) -> None:
         Path(f"{node.data}.trouble").write_text(f"{self.rng.choice([50, 300, 1500])} 0 0")
-        self.note("slow-disk", node=node.name)
+        self.lasting.append(self.note("slow-disk", node=node.name))
 
     def failing_disk(self, node: Node) -> None:
         if node.status()["ready"]:
@@ -181,18 +257,16 @@ class Nemesis:
             resource.prlimit(node.process.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
             self.full.append((node, event))
             return
+        self.hit(node, "flip" if draw < 0.8 else "unindex")
+
+    def flip(self, node: Node) -> None:
         node.kill()
-        files = sorted(file for file in (node.data / "store").glob("*") if file.is_file() and file.stat().st_size)
-        if draw < 0.8 and files:
+        if files := sorted(file for file in (node.data / "store").glob("*") if file.is_file() and file.stat().st_size):
             file = self.rng.choice(files + [file for file in files if ".v" in file.name] * 2)
             data = bytearray(file.read_bytes())
             data[place := self.rng.randrange(len(data.rstrip(b"\0")) or 1)] ^= 1 << self.rng.randrange(8)
             file.write_bytes(data)
             self.note("flip", node=node.name, file=file.name, place=place)
-        else:
-            for file in (file for file in files if file.name.startswith(("index", "catalogue", "lane-heads"))):
-                file.unlink()
-            self.note("unindex", node=node.name)
         node.start()
 
     def blackout(self, nodes: list[Node]) -> None:
@@ -220,10 +294,12 @@ class Nemesis:
         elif draw < 0.4 and losses[node.role] > 0:
             losses[node.role] -= 1
             self.lose_disk(node)
+            # A nightly job, which may be refused now. With archives, it would meet the restart for a leap.
+            if node.role == "plant" and self.cut and not fleet.archives and rng.random() < 0.5:
+                self.count += 1
+                self.back_up(node, fleet.root / f"copy-{self.count}")
         elif draw < 0.6 and node.process:
-            self.signal(node, signal.SIGSTOP)
-            self.paused.append(node)
-            self.note("pause", node=node.name)
+            self.pause(node)
         else:
             node.kill(gently := rng.random() < 0.2)
             self.note("stop" if gently else "kill", node=node.name)
@@ -232,6 +308,8 @@ class Nemesis:
 
     def heal(self) -> None:
         self.cut["until"], self.cut = now(), {}
+        while self.lasting:
+            self.lasting.pop()["until"] = now()
         self.fleet.net.heal()
         self.archives.heal()
         for file in self.fleet.root.glob("*.trouble"):
@@ -304,6 +382,8 @@ class Nemesis:
         cut_off = []
         if fleet.archives and rng.random() < 0.7:
             self.archives.harm()
+        if rng.random() < 0.2:
+            self.narrow(rng.choice(fleet.plants + fleet.tablets), fleet.nodes)
         if rng.random() < fleet.theme.frayed:
             self.fray()
             time.sleep(rng.uniform(1, 4))

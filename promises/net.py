@@ -15,7 +15,13 @@ from multiprocessing.connection import Connection
 Pair = tuple[str, str]
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
 BETWEEN_SITES_S = 0.025
+NARROW_BYTES_PER_S = 400_000
+BACKLOG = 1024  # A plant opens up to 128 connections to a bucket at once.
 REFUSING, SILENT = -1.0, float("inf")
+
+
+def both_ways(pairs: set[Pair]) -> set[Pair]:
+    return pairs | {(b, a) for a, b in pairs}
 
 
 def inode_of(source_port: int, port: int) -> int:
@@ -39,11 +45,12 @@ def open_files(pid: int) -> Iterator[str]:
 class Switch:
     def __init__(self) -> None:
         self.pids: dict[str, int] = {}
-        self.owners: dict[str, str] = {}
+        self.files: dict[str, set[str]] = {}  # What each node had open at the last look.
         self.cut: set[Pair] = set()
         self.reset = False
         self.sites: dict[str, int] = {}
         self.delays: dict[Pair, float] = {}
+        self.narrow: set[Pair] = set()
         self.hidden: set[str] = set()
         self.stalls: dict[str, float] = {}  # Delays of all traffic of a bucket. With `REFUSING` it takes no link.
         self.changed = asyncio.Event()
@@ -58,7 +65,9 @@ class Switch:
 
         with contextlib.suppress(OSError):
             while True:
-                data = await reader.read(1 << 16)
+                data = await reader.read(1 << 14 if way in self.narrow else 1 << 16)
+                if way in self.narrow:
+                    await asyncio.sleep(len(data) / NARROW_BYTES_PER_S)
                 while (stall := self.stalls.get(way[0], 0)) == SILENT or way in self.cut:
                     await self.changed.wait()
                 if not data:
@@ -74,10 +83,15 @@ class Switch:
         loop.call_at(due + 1e-6, writer.close)
 
     def owner(self, inode: int) -> str | None:
-        """One look at all processes serves a whole burst of calls. A look for each would stall every link."""
-        if inode and f"socket:[{inode}]" not in self.owners:
-            self.owners = {file: node for node, pid in self.pids.items() for file in open_files(pid)}
-        return self.owners.get(f"socket:[{inode}]")
+        """One look at a process serves a whole burst of its calls. A look for each would stall every link."""
+        file = f"socket:[{inode}]"
+        if known := next((node for node, files in self.files.items() if file in files), None):
+            return known
+        for node, pid in self.pids.items() if inode else []:
+            self.files[node] = set(open_files(pid))
+            if file in self.files[node]:
+                return node
+        return None
 
     def admits(self, caller: str, name: str) -> bool:
         behind_nat = name in self.hidden and caller.startswith("plant")
@@ -101,7 +115,7 @@ class Switch:
                     return
             writer.close()
 
-        await asyncio.start_server(link, "127.0.0.1", front)
+        await asyncio.start_server(link, "127.0.0.1", front, backlog=BACKLOG)
 
     async def obey(self, pipe: Connection) -> None:
         while True:
@@ -110,6 +124,8 @@ class Switch:
                 await self.serve(*words)
             elif verb == "pid":
                 self.pids[words[0]] = words[1]
+            elif verb == "narrow":
+                self.narrow = words[0]
             elif verb == "hide":
                 self.hidden.add(words[0])
             else:
@@ -146,14 +162,15 @@ class Net:
     def split(self, side: list[str], rest: list[str], how: str) -> None:
         """`how` is silent (bytes are held), reset (links are broken) or one-way (only `side` is not heard)."""
         pairs = {(a, b) for a in side for b in rest}
-        self.tell("cut", pairs if how == "one-way" else pairs | {(b, a) for a, b in pairs}, how == "reset", {})
+        self.tell("cut", pairs if how == "one-way" else both_ways(pairs), how == "reset", {})
 
     def fray(self, cut: set[Pair], reset: bool, delays: dict[Pair, float]) -> None:
-        """Cuts and slows single links, so that a node may reach two others that cannot reach each other."""
-        self.tell("cut", cut | {(b, a) for a, b in cut}, reset, delays)
+        """Cuts and slows single ways of links, so that a node may reach two others that cannot reach each other."""
+        self.tell("cut", cut, reset, delays)
 
     def heal(self) -> None:
         self.tell("cut", set(), False, {})
+        self.tell("narrow", set())
 
     def close(self) -> None:
         self.process.kill()

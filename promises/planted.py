@@ -2,12 +2,14 @@
 """Shows that each check can fail: planted.py FOLDER..., on records from `run.py --keep`.
 
 Each violation is planted in a fresh copy of the first record that has the calls for it. The check that it is aimed at
-must then be broken more often than before.
+must then be broken more often than before. A story also has a right telling, which must not break it.
 """
 
 import argparse
 import gc
+import inspect
 import multiprocessing
+import os
 import sys
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -15,16 +17,23 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 from check import CHECKS, judged
-from check_fresh import is_release, siblings
+from check_fresh import freshness, is_release, siblings
 from checking import Judge, releases
 from lane import Lane, heads
 from losses import Losses
-from parts import CHANGING_LISTS, LAWS, RECALLS
+from parts import CHANGING_LISTS, LAWS, RECALLS, SHOP, STAMP_FIELD, STAMPED
 from planted_excuses import BESIDE_EXCUSES, deny
 from planted_rules import BESIDE_RULES, first
+from planted_stories import STORIES
 from record import Json, Record, load
 
 Plant = Callable[[Record], object]
+BOUNDS = (
+    "P1 archived",
+    "P3 whole shifts",
+    "P5 gaps",
+    "failures stop releases",
+)  # `freshness` makes these if it has a case.
 
 
 def change(kind: str, test: Callable[[Json], object] = bool, **fields: object) -> Plant:
@@ -266,11 +275,116 @@ def has_part(prefix: str) -> Callable[[Json], bool]:
     return lambda call: (call.get("part") or call["key"]).startswith(prefix)
 
 
+def whole_stream(record: Record) -> Json:
+    return first(record, "stream", lambda it: it.get("has_ended") and len(it["said"]) == len(it["due"]) > 2)
+
+
+def first_stream(record: Record) -> Json:
+    """Its plant decided each of its lines, and two of them are about one part."""
+    decided = {(order["key"], order["t0"]) for order, _, _ in Judge(record).decided()}
+    streams = (it for it in record.answered("stream") if all((o["key"], o["t0"]) in decided for o in it["orders"]))
+    return next(it for it in streams if len(it["orders"]) > 4 and not it["orders"][0]["retry"])
+
+
+def stamped_lines(record: Record) -> list[Json]:
+    found = [line for line in lines(record) if line["part"].startswith(STAMPED)]
+    next(line for line in found if line.get("stamps"))
+    return found
+
+
+def restamp(change: Callable[[Json], object]) -> Plant:
+    def plant(record: Record) -> None:
+        for holder in (it for line in stamped_lines(record) for it in [line, *line.get("steps", [])] if "stamp" in it):
+            change(holder["stamp"])
+
+    return plant
+
+
+def forget_withdrawals(record: Record) -> None:
+    steps = (it for line in stamped_lines(record) for it in line.get("steps", []))
+    holds = [step for step in steps if STAMP_FIELD in step.get("having", {})]
+    for hold in [next(iter(holds)), *holds[1:]]:
+        del hold["having"], hold["recall"]
+
+
+def end_released_with_no_stamp(record: Record) -> None:
+    part = next(part for part, it in Judge(record).last.items() if part.startswith(STAMPED) and it.status == "released")
+    for line in record.trails[part]:
+        line.pop("stamps", None)
+
+
+def decide_a_key_again(record: Record) -> None:
+    receipt = next(line for line in record.trails[SHOP[0]] if line["kind"] == "receipt")
+    record.trails[SHOP[0]].append(receipt | {"id": "f", "parents": [receipt["parents"][0], receipt["id"]]})
+
+
+def hold_for_half_a_move(record: Record) -> None:
+    """No move of that component is a piece."""
+    submission, receipt = (line | {"key": "adoption/move/planted"} for line in record.trails[SHOP[0]][:2])
+    hold = {"kind": "hold", "part": SHOP[0], "text": "an order installed or removed BUSY/0 here"}
+    record.trails[SHOP[0]] += [submission | {"id": "e", "steps": [hold]}, receipt | {"id": "f", "parents": ["e"]}]
+
+
+def list_the_recalls(record: Record) -> None:
+    first(record, "search", lambda it: not it["query"])["rows"].append({"part": RECALLS, "status": "in-work"})
+
+
+def list_another_status(record: Record) -> None:
+    listing = first(record, "listing", lambda it: it["rows"])
+    record.events["listing"].append(listing | {"rows": [row | {"status": "another"} for row in listing["rows"]]})
+
+
+def pass_a_change(record: Record) -> None:
+    """An order that was rejected as `changed` is said to have been accepted."""
+    refused = (
+        line for line in lines(record) if line.get("reason") == "changed" and line["key"].startswith("contender")
+    )
+    next(refused).update(verdict="accepted", outcomes=[{"replaces": [], "ends": []}], step=None)
+
+
 RELEASED = {"replaces": [], "revisions": [], "covers": [], "changes": 0}
 PLANTED: dict[str, Plant] = (
     BESIDE_EXCUSES
     | BESIDE_RULES
     | {
+        "a stream answers each line": lambda r: whole_stream(r)["said"].pop(),
+        "a stream answers each line: in order": lambda r: whole_stream(r)["said"].reverse(),
+        "a stream answers each line: a sound line": lambda r: whole_stream(r).update(malformed=[-1, *range(99)]),
+        "a stream keeps its turn": lambda r: first_stream(r)["orders"].reverse(),
+        "a stream keeps its turn: a refusal": lambda r: first_stream(r)["orders"][1].update(is_behind_a_refusal=True),
+        "P8 release: a stale stamp": restamp(lambda stamp: stamp.update(evidence="0")),
+        "P8 release: one person": restamp(lambda stamp: stamp["warrants"][-1].update(key="0")),
+        "P8 release: a missing stamp": restamp(lambda stamp: stamp.update(role="inspector")),
+        "stamps are listed": lambda r: next(it for it in stamped_lines(r) if it.get("stamps"))["stamps"].pop(),
+        "stamps back a release": end_released_with_no_stamp,
+        "lot held: a withdrawal": forget_withdrawals,
+        "finalising waits for old plants": change("finalising", lambda it: it["old"], exit=0),
+        "finalising waits for old plants: undone": lambda r: (
+            first(r, "finalising") and status(r).update(finalised=False)
+        ),
+        "laws 6: before finalising": lambda r: first(r, "finalising") and r.answered("read")[0].update(laws=LAWS),
+        "keys: decided again": decide_a_key_again,
+        "verdicts: expect": pass_a_change,
+        "P2 one hash: a reading's": change("read", lambda it: it["code"] == 200, hash="0"),
+        "P4 basis: another than was asked for": change("read", lambda it: it["code"] == 200, asked="another"),
+        "P4 basis: a patch beyond it": lambda r: r.answered("read")[0]["shows"].update(entries=10**6),
+        "P4 basis: other pieces": lambda r: r.answered("read")[0]["shows"].update(pieces=["77"]),
+        "P8 release: an open finding": accept("open-finding", RELEASED),
+        "listings: an old status": lambda r: first(r, "search", lambda it: it["rows"])["rows"][0].update(status="old"),
+        "P2 replay: refused": change("export", exit=1),
+        "P5 refused: the sound half": lambda r: r.trails.update({"FORGED/half": []}),
+        "P6 ids: another value": lambda r: safe_shift(r)["patches"][0].update(value="0"),
+        "P6 ids: another writer": lambda r: safe_shift(r).update(node="tablet-forger"),
+        "P7 cost: an idle sync": lambda r: first(r, "idle-sync")["answer"].update(received=1),
+        "P8 once: the count": lambda r: status(r).update(entries=1),
+        "P8 once: a hold for no half move": hold_for_half_a_move,
+        "P8 comes to rest: out of touch": lambda r: status(r).update(out_of_touch_with=["plant-1"]),
+        "commands: a restore": change("command", lambda it: it["verb"] == "restore", exit=1),
+        "forks: for a while": change("status", forks=[{"name": "tablet-forger"}]),
+        "listings: the lane of recalls": list_the_recalls,
+        "listings: another status": list_another_status,
+        "listings: a page": lambda r: r.of("listing")[-1]["rows"].pop(),
+        "uses: a status": lambda r: first(r, "uses", lambda it: it["rows"])["rows"][0].update(status="another"),
         "P1 patches": lose_shift,
         "P1 carried": lambda r: lose_shift(r, carried=True),
         "P1 orders": lose_order,
@@ -338,7 +452,7 @@ PLANTED: dict[str, Plant] = (
         "deep reads": lambda r: [deep["answer"].update(status="released") for deep in r.of("deep")],
         "paged trails": change("paged", ids="0"),
         "listings": lambda r: first(r, "search", lambda search: search["rows"])["rows"].pop(),
-        "uses": lambda r: first(r, "uses")["parts"].append(RECALLS),
+        "uses": lambda r: first(r, "uses")["rows"].append({"part": RECALLS, "status": None, "installed_in": []}),
         "feed": lambda r: first(r, "feed")["last"].pop("BUSY/0"),
         "forks": lambda r: status(r)["forks"].append({"name": "tablet-bulk"}),
         "no false damage": lambda r: status(r)["damage"].append("a lost sector"),
@@ -383,39 +497,62 @@ PLANTED: dict[str, Plant] = (
 )
 
 
+# Each of these spoils a whole record, which breaks its check only if two things happened to meet in that run.
+BY_CHANCE = {
+    *("backups", "turns", "turns: a late first try", "turns: a first try that left the queue"),
+    *("recall stops releases", "recall applied", "recall ends", "recall since", "recall exports", "P3 deep reads"),
+    *("struck stops releases", "struck stops releases: a plant's lift", "struck held"),
+    *("struck spares the rest", "struck spares the rest: a retest", "an old retry counts once"),
+}
+
+
 def check_of(name: str) -> str:
     return name.partition(":")[0]
 
 
-def times_broken(name: str) -> int | None:
+def times_broken(name: str, is_wrong: bool) -> int | None:
     """None if this record has no call to plant it in."""
     try:
-        PLANTED[name](RECORD)
+        STORIES[name](RECORD, is_wrong) if name in STORIES else PLANTED[name](RECORD)
     except StopIteration:
         return None
-    return len(judged(RECORD, MAKERS.get(check_of(name), CHECKS)).broken[check_of(name)])
+    check = check_of(name)
+    makers = [it for it in CHECKS if it in MAKERS.get(check, []) or f'"{check}"' in inspect.getsource(it)]
+    if check in BOUNDS:
+        makers += [freshness] * (freshness not in makers)
+    return len(judged(RECORD, makers or CHECKS).broken[check])
 
 
 if __name__ == "__main__":
     gc.disable()
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folders", nargs="+", type=Path)
-    parser.add_argument("--only", action="append", choices=PLANTED, metavar="NAME", help="plant just these")
+    parser.add_argument(
+        "--only", action="append", choices=[*PLANTED, *STORIES], metavar="NAME", help="plant just these"
+    )
+    parser.add_argument("--if-possible", action="store_true", help="pass over those for which no record has the calls")
     options = parser.parse_args()
-    names = options.only or list(PLANTED)
-    waiting, unplanted = names, set()
+    names = options.only or [*STORIES, *PLANTED]
+    waiting, tried, unplanted, unfair = names, set[str](), set[str](), set[str]()
     for folder in options.folders:
         RECORD = load(folder)
         before = judged(RECORD)
         MAKERS = before.makers
-        unplanted |= before.cases.keys() - PLANTED.keys()
-        with multiprocessing.get_context("fork").Pool(3, maxtasksperchild=1) as pool:
-            counts = pool.map(times_broken, waiting, 1)
-        waiting = [
-            name for name, n in zip(waiting, counts, strict=True) if (n or 0) <= len(before.broken[check_of(name)])
-        ]
-        if not waiting:
+        unplanted |= before.cases.keys() - map(check_of, [*PLANTED, *STORIES])
+        tellings = [(name, True) for name in waiting] + [(name, False) for name in waiting if name in STORIES]
+        with multiprocessing.get_context("fork").Pool(
+            min(16, len(os.sched_getaffinity(0))), maxtasksperchild=1
+        ) as pool:
+            counts = dict(zip(tellings, pool.starmap(times_broken, tellings, 1), strict=True))
+        tried |= {name for (name, _), count in counts.items() if count is not None}
+        broken = {it for it, count in counts.items() if (count or 0) > len(before.broken[check_of(it[0])])}
+        unfair |= {name for name, is_wrong in broken if not is_wrong}
+        if not (waiting := [name for name in waiting if (name, True) not in broken]):
             break
-    print(f"caught {len(names) - len(waiting)} of {len(names)} planted violations; missed {waiting}")
+    tried -= BY_CHANCE
+    missed, unfit = [name for name in waiting if name in tried], [name for name in waiting if name not in tried]
+    print(f"caught {len(names) - len(waiting)} of {len(names)} planted violations; missed {missed}")
+    print(f"these records lack the calls for: {unfit}")
+    print(f"right tellings that broke their check: {sorted(unfair)}")
     print(f"checks with no planted violation: {sorted(unplanted)}")
-    sys.exit(bool(waiting or unplanted))
+    sys.exit(bool(missed or unfit and not options.if_possible or unplanted or unfair))

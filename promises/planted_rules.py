@@ -11,7 +11,7 @@ from parts import SHARED, SHOP, STRUCK, UNFINALISED_LAWS
 from planted_excuses import UNWRITTEN, lose_disk_after
 from record import Json, Record
 
-LATE = 1e12  # Long after the run.
+LATE = 1e10  # Long after the run.
 EMPTY_STORE = "it has an empty store in place of a lost one, and has not caught up"
 
 

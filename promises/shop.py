@@ -93,10 +93,12 @@ def engineer(fleet: Fleet, rng: random.Random, name: str) -> None:
 
 
 def patient_releases(fleet: Fleet, plant: Node, rng: random.Random) -> None:
-    """Never hangs up, so it sees `out-of-touch` and `deferred`, and never tries again."""
-    keys = (f"patient-{plant.name}-{count}" for count in itertools.count())
+    """Never hangs up, so it sees `out-of-touch` and `deferred`. It tries again only with `allow_stale`."""
+    keys = (f"patient-{plant.name}-{fleet.mark}{count}" for count in itertools.count())
     while not fleet.stopping.wait(0.3):
-        order(plant, next(keys), [{"kind": "release", "part": rng.choice(SHOP)}], seconds=45)
+        key, steps = next(keys), [{"kind": "release", "part": rng.choice(SHOP)}]
+        if order(plant, key, steps, seconds=45).get("problem") == "out-of-touch" and rng.random() < 0.5:
+            order(plant, key, steps, retry=True, seconds=45, allow_stale=True)
 
 
 def insist(fleet: Fleet, rng: random.Random, key: str, step: Json, tried: int = 0) -> tuple[Node, Json]:

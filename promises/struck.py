@@ -14,7 +14,7 @@ from nodes import Fleet, Node, now
 from parts import STRUCK, STRUCK_HOLD, revise
 from record import Json
 
-SECOND_VALUES = ("undated", "undated", "earlier", "later", "again", "typed", "refused")
+SECOND_VALUES = ("undated", "undated", "earlier", "later", "again", "typed", "refused", "failing")
 
 
 def load(tablet: Node, rng: random.Random, part: str, value: str, at: float | None = None, **more: object) -> list[str]:
@@ -23,7 +23,9 @@ def load(tablet: Node, rng: random.Random, part: str, value: str, at: float | No
     text = f"part,characteristic,value{',timestamp' * bool(at)}\n{part},C1,{value}{time}\n"
     body = {"name": f"{rng.getrandbits(48):x}.csv", "base64": base64.b64encode(text.encode()).decode()}
     stamp, answer = tablet.call("POST", "files", body | {"options": {"one_serial": True}} | more)
-    return list(json.loads(answer)["ids"]) if stamp["code"] == 200 else []
+    ids = list(json.loads(answer)["ids"]) if stamp["code"] == 200 else []
+    tablet.events.append(stamp | {"is": "struck-load", "part": part, "ids": ids})
+    return ids
 
 
 def measure_again(fleet: Fleet, rng: random.Random, part: str, first: Node, plant: Node) -> None:
@@ -36,6 +38,8 @@ def measure_again(fleet: Fleet, rng: random.Random, part: str, first: Node, plan
         case "again":
             (tablet := fleet.tablets[4]).sync(plant, 2)  # It follows everything.
             load(tablet, rng, part, "10.3", mode="again")
+        case "failing":
+            load(tablet, rng, part, "12")
         case "refused":
             load(tablet := first, rng, part, stated := rng.choice(["10.4", "12"]))
             if rng.random() < 0.3:
@@ -76,7 +80,9 @@ def strike(fleet: Fleet, rng: random.Random, part: str) -> None:
         else:
             measure_again(fleet, rng, part, tablet, plant())
         give({"kind": "release"})
-    plant().read(part)
+    # A failing value keeps the part from reading released, and so from the hold, only until it is accepted.
+    for finding in (plant().reading(part)[1] or {"open_findings": []})["open_findings"]:
+        give({"kind": "dispose", "finding": finding["id"], "verdict": "use-as-is"})
 
 
 def struck_parts(fleet: Fleet, rng: random.Random) -> None:

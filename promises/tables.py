@@ -2,7 +2,6 @@
 
 import csv
 import io
-import json
 import random
 
 from nodes import Fleet, Node, sha
@@ -26,10 +25,10 @@ def analyst(fleet: Fleet, rng: random.Random) -> None:
     asks: list[tuple[Json, Json]] = []
     while not fleet.stopping.wait(0.2):
         plant, table = rng.choice(fleet.plants), rng.choice(list(COLUMNS))
-        stamp, answer = plant.call("GET", "frontier", seconds=2)
-        if stamp["code"] == 200 and (read := plant.read(rng.choice(SHOP), frontier=json.loads(answer)))["code"] == 200:
-            asks.append((read, json.loads(answer)))
+        if (new := plant.frontier()[1]) and (read := plant.read(rng.choice(SHOP), frontier=new))["code"] == 200:
+            asks.append((read, new))
             read, frontier = rng.choice([asks[-1], rng.choice(asks)])
+            rng.choice(fleet.plants).read(read["part"], frontier=frontier)
             asked = {"table": table, "format": "csv", "prefix": read["part"], "frontier": frontier}
             stamp, body = rng.choice([plant, *fleet.plants]).call("POST", "table", asked, 12)
             if stamp["code"] == 200:

@@ -22,18 +22,29 @@ class Theme:
     buckets: bool = False  # The two archives are in S3.
     budgets: bool = False  # Tablets let go of history, to stay within 4 MiB.
     lots: bool = False  # Lots are made and recalled.
+    begins_old: bool = False  # The last release makes the fleet, and each node runs that until a round upgrades it.
+    storms_harm_archives: bool = True
+    drain_s: int = 0  # Each plant's --drain, if it has one.
+    crowd: int = 0  # So many more tablets only write single patches, and shifts in a storm.
+    linked_every: int = 1  # Of the crowd, one in so many is connected.
+    trickle_s: float = 0.5  # The mean time between a tablet's single patches.
+    shift_patches: int = 250  # In each shift of a storm.
+    order_rate: float = 150  # Plain orders a second.
+    hosts: tuple[str, ...] = ()  # Each runs a share of the fleet, as `hosts.py` says.
     seconds: float = 40  # Of load and faults.
     frayed: float = 0.25
     aimed: dict[str, float] = field(default_factory=dict)
     once: tuple[str, ...] = ()
 
 
-ERAS = ("age", "dead_archives", "long_absence")
+ERAS = ("age", "dead_archives", "lose_a_floor", "long_absence")
 MEMBERS = {"join": 0.3, "retire": 0.3, "replace": 0.3}
 WITH_ERAS, WITH_BUDGETS = partial(Theme, archives=True, seconds=60), partial(Theme, budgets=True, seconds=50)
 WITH_PHOTOS = partial(WITH_ERAS, plants=(4,), sites=2, budgets=True)
+WITH_SOUND_ARCHIVES = partial(WITH_ERAS, storms_harm_archives=False, troubles=("slow_disk",))
+WITH_SICK = partial(Theme, troubles=("slow_disk", "hang_disk"), disk_trouble=0.25, drain_s=3)
 THEMES = {
-    "mixed": Theme(aimed={"kill_during_import": 0.3}, once=("dead_neighbour",)),
+    "mixed": Theme(aimed={"kill_during_import": 0.3, "harm_during_a_sync": 0.5}, once=("dead_neighbour",)),
     "lost-cause": Theme(aimed={"lost_cause": 0.7, "carried_away": 0.4}),
     "restores": Theme(plant_losses=(2, 2, 3), aimed={"restores_across_a_split": 0.6}, once=("retire_in_doubt",)),
     "members": Theme(aimed=MEMBERS, once=("revoke_tablet", "revoke_tablet")),
@@ -55,7 +66,7 @@ THEMES = {
     "clones": Theme(once=("clone_tablet", "clone_tablet", "clone_plant"), aimed={"lost_cause": 0.2}),
     "disks": Theme(plant_losses=(0, 1), disk_trouble=0.5, aimed={"kill_during_import": 0.2}),
     "brokers": Theme(plants=(5, 6), dial_out=2, once=("dead_neighbour",)),
-    "long-split": Theme(once=("long_split",)),
+    "long-split": Theme(once=("long_split", "long_pause")),
     "no-loss": Theme(plant_losses=(0,), sites=2, aimed={"dead_neighbour": 0.4, "join": 0.2, "move": 0.2}),
     "rollback": Theme(plants=(3, 4, 5), aimed={"lost_cause": 0.3}, once=("roll_back_all", "roll_back_all")),
     "stolen": Theme(plants=(5, 6), aimed={"lost_cause": 0.2}, once=("steal_plant", "revoke_tablet", "steal_plant")),
@@ -82,6 +93,7 @@ THEMES = {
     "power": Theme(power=True, plant_losses=(0,), aimed={"kill_during_import": 0.3, "flicker": 0.8, "join": 0.15}),
     "power-and-loss": Theme(power=True, aimed={"flicker": 0.6, "lost_cause": 0.4, "carried_away": 0.4, "retire": 0.2}),
     "eras": Theme(archives=True, seconds=90, aimed={"lost_cause": 0.2, "join": 0.1}, once=ERAS),
+    "eras-short": WITH_ERAS(plants=(4,), once=("age", "lose_a_floor")),
     "eras-power": Theme(archives=True, seconds=90, power=True, plant_losses=(0, 1), aimed={"flicker": 0.5}, once=ERAS),
     "slow-archives": Theme(
         archives=True,
@@ -133,4 +145,20 @@ THEMES = {
     "years-disks": WITH_ERAS(plants=(4,), budgets=True, seconds=70, plant_losses=(0,), disk_trouble=0.6, once=("age",)),
     "photos": WITH_PHOTOS(once=("age", "lose_photo_holders", "restores_across_a_split", "rot_after_reading_back")),
     "photos-buckets": WITH_PHOTOS(buckets=True, once=("age", "lose_photo_holders", "restores_across_a_split")),
+    "backlog": Theme(plants=(4, 5), sites=2, order_rate=350, once=("backlog",)),
+    "two-disks": Theme(once=("two_disks", "two_disks")),
+    "hubs": Theme(plants=(8, 10, 12), sites=3, order_rate=60, aimed={"at_hubs": 1}, once=("split_off_a_site",)),
+    "peak": Theme(plants=(8,), tablets=12, sites=2, shift_patches=20_000, seconds=25, once=("peak",)),
+    "relays": Theme(plants=(20,), sites=2, shift_patches=5_000, order_rate=60, seconds=25, once=("peak",)),
+    "flood": Theme(plants=(4, 8), crowd=170, linked_every=20, trickle_s=4, order_rate=60, once=("flood",)),
+    "crowd": Theme(plants=(3, 4), crowd=240, trickle_s=1.4, order_rate=60, once=("crowd", "crowd")),
+    "sick": WITH_SICK(once=("hung_disk", "narrow_line", "rolling_restart")),
+    "sick-sites": WITH_SICK(plants=(6, 8), sites=2, aimed={"hung_disk": 0.5}, once=("narrow_line", "rolling_restart")),
+    "eras-sick": WITH_SICK(archives=True, plants=(4,), once=("age", "hung_disk", "rolling_restart", "dead_archives")),
+    "writers": WITH_SOUND_ARCHIVES(plants=(4,), once=("garbled_writes", "one_writer")),
+    "lost-side": WITH_SOUND_ARCHIVES(plants=(6,), once=("lose_a_side", "age")),
+    "rolling": Theme(begins_old=True, plants=(5,), plant_losses=(0, 1), once=("roll", "roll", "finalise")),
+    "eras-rolling": WITH_ERAS(begins_old=True, plants=(5,), plant_losses=(0, 1), once=("roll", "roll", "finalise")),
+    "disaster": Theme(plants=(2, 3, 4), once=("lose_every_plant",)),
+    "eras-disaster": WITH_SOUND_ARCHIVES(plants=(4,), once=("lose_every_plant", "age")),
 }

@@ -4,8 +4,8 @@ import json
 import random
 import threading
 
-from nodes import Fleet, Node, cli, sha
-from parts import FOLLOWED, RECALLS, SELDOM_WATCHED, SHARED, SHOP
+from nodes import Fleet, Node, cli, now, sha
+from parts import FOLLOWED, PATIENCE_S, RECALLS, SELDOM_WATCHED, SHARED, SHOP
 from record import Json
 
 
@@ -23,6 +23,7 @@ def listing(plant: Node, **query: str) -> tuple[Json, list[Json]]:
 def feed(fleet: Fleet, node: Node, ended: threading.Event) -> None:
     """Keeps each part's last state, as spec/recalls.md says to, until the fleet is at rest."""
     cursor, life, last = None, 0, {}
+    fleet.events.append({"is": "feed-begun", "node": node.name, "t1": now()})
     while True:
         is_over = ended.wait(4 if node.name == SELDOM_WATCHED else 0.1)
         if not cursor:
@@ -35,6 +36,8 @@ def feed(fleet: Fleet, node: Node, ended: threading.Event) -> None:
             cursor = None
         elif stamp["code"] == 200 and cursor:
             page = json.loads(answer)
+            if life != stamp["life"]:
+                fleet.events.append(stamp | {"is": "old-cursor", "cursor_life": life})
             cursor, life = page["cursor"], stamp["life"]
             last |= {change["part"]: change for change in page["changes"]}
             last |= {part: {"withheld": True} for part in page.get("withheld", [])}
@@ -84,11 +87,7 @@ def deep_again(fleet: Fleet, rng: random.Random) -> None:
 def hashes(fleet: Fleet, rng: random.Random) -> None:
     """One history hash must always name one frontier."""
     while not fleet.stopping.wait(0.2):
-        stamp, answer = rng.choice(fleet.plants + fleet.tablets).call("GET", "frontier", seconds=2)
-        if stamp["code"] == 200:
-            frontier = json.loads(answer)
-            named = sha(json.dumps([frontier["chains"], frontier["lanes"]]).encode())
-            fleet.events.append(stamp | {"is": "hash", "hash": frontier["history_hash"], "named": named})
+        rng.choice(fleet.plants + fleet.tablets).frontier()
 
 
 def paged(node: Node, part: str) -> None:
@@ -129,9 +128,9 @@ def listed(plant: Node) -> None:
 
 def framed(fleet: Fleet, plant: Node, part: str) -> None:
     """Reads a part at one plant's frontier everywhere, and with it the part's row in a listing, if that is as new."""
-    stamp, answer = plant.call("GET", "frontier", seconds=2)
-    if stamp["code"] == 200:
-        frontier, pages = json.loads(answer), listing(plant, prefix=part)[1]
+    stamp, frontier = plant.frontier()
+    if frontier:
+        pages = listing(plant, prefix=part)[1]
         reads = [other.read(part, frontier=frontier) for other in fleet.plants]
         reads = [read for read in reads if read["code"] == 200]
         rows = [row for page in pages if page["frontier"] == frontier["history_hash"] for row in page["parts"]]
@@ -184,9 +183,17 @@ def auditor(fleet: Fleet, rng: random.Random) -> None:
         else:
             misbehave(fleet, rng)
         boot, health = plant.boot, plant.call("GET", "/health", seconds=1)[0]["code"]
-        stamp, status = plant.call("GET", "status", seconds=1)
-        if stamp["code"] == 200:
-            told = {key: json.loads(status)[key] for key in ("ready", "waiting_for", "refusals", "keepers")}
-            told |= {key: json.loads(status).get(key) for key in ("counts", "counted_plants", "counting_problem")}
-            told["was_healthy"] = health == 200 and boot == plant.boot
-            fleet.events.append(stamp | told | {"is": "status"})
+        plant.note_status(healthy_in=boot if health == 200 else None)
+
+
+def patient_caller(fleet: Fleet, rng: random.Random) -> None:
+    """Waits longer than any fault lasts, and than any wait that the manual allows."""
+    while not fleet.stopping.wait(0.2):
+        node, part = rng.choice(fleet.plants + fleet.tablets), rng.choice(SHOP)
+        paths = [f"{view}?part={part}" for view in ("reading", "trail", "export")] + [f"reading?part={part}&deep=true"]
+        path = rng.choice([*paths, "status", "frontier", "parts?prefix=SHOP", "sync"])
+        if path == "sync":
+            stamp = rng.choice(fleet.tablets).sync(rng.choice(fleet.plants), PATIENCE_S)
+        else:
+            stamp = node.call("GET", path, seconds=PATIENCE_S)[0]
+        fleet.events.append({it: stamp[it] for it in ("node", "t0", "t1", "code")} | {"is": "patient", "path": path})
