@@ -10,6 +10,7 @@ from datetime import UTC, datetime
 import clients
 import watchers
 from calls import order
+from loads import load_file
 from nodes import Fleet, Node, now
 from parts import FILED, revise
 from record import Json
@@ -129,9 +130,7 @@ def load(tablet: Node, rng: random.Random, file: Json) -> None:
         at = datetime.fromtimestamp(now() - 2, UTC).strftime(",%Y-%m-%dT%H:%M:%SZ") if file["is_dated"] else ""
         rows += [f"{part},R{len(rows) + n},10.{rng.randrange(10, 99)},9,11{at}\n" for n in range(2)]
     text = "part,characteristic,value,lower,upper" + ",timestamp" * file["is_dated"] + "\n" + "".join(rows)
-    body = {"name": f"{rng.getrandbits(48):x}.csv", "base64": base64.b64encode(text.encode()).decode()}
-    stamp, _ = tablet.call("POST", "files", body | {"options": {"one_serial": True}})
-    tablet.events.append(stamp | {"is": "load", "part": part, "rows": len(rows)})
+    tablet.events.append(load_file(tablet, rng, part, text) | {"is": "load", "rows": len(rows)})
 
 
 def spent_parts(fleet: Fleet, tablet: Node, rng: random.Random) -> None:

@@ -17,6 +17,7 @@ import check_frontiers
 import check_lots
 import check_members
 import check_orders
+import check_originals
 import check_photos
 import check_reach
 import check_reads
@@ -85,6 +86,7 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_aged.archives,
     check_aged.archived,
     check_aged.budgets,
+    check_originals.originals,
     check_photos.reads,
     check_photos.archived,
     check_photos.endings,

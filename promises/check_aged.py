@@ -85,7 +85,8 @@ def budgets(judge: Judge) -> None:
             else set()
         )
         saved = (it for it in lane.among(lane.kinds["patch"]) if stand_ins.isdisjoint([it["id"], it.get("target")]))
-        rows = Counter(line.get("characteristic") for line in saved)
+        # `check_originals.py` judges the notes that name a file.
+        rows = Counter(line.get("characteristic") for line in saved if "file_name" not in line.get("fields", {}))
         is_sent = rows.keys() <= {f"R{n}" for n in range(max(call["rows"] for call in calls))}
         due = max((it["rows"] for it in calls if it["code"] == 200 and not judge.losses.shift(it)), default=0)
         is_once = max(rows.values(), default=0) <= len({call["life"] for call in calls})

@@ -54,7 +54,7 @@ def is_due_then(judge: Judge, lane: Lane, n: int, hold: Json) -> bool:
     """A tick need not build on a value that is still spreading. But each value that the hold names was loaded by then, and is in question."""
     named = [id_ for id_ in named_in(hold) if id_ in lane.index]
     state = State(lane, lane.pasts[n] | (lane.under(named) or 0))
-    loaded = {id_: it["t0"] for it in judge.record.of("struck-load") if it["part"] == lane.part for id_ in it["ids"]}
+    loaded = {id_: it["t0"] for it in judge.record.of("file-load") if it["part"] == lane.part for id_ in it["ids"]}
     values, voids = (
         [state.own[id_] for id_ in named if id_ in state.own],
         [it for it in strikes(state) if it["id"] in named_in(hold)],

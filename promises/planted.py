@@ -313,6 +313,17 @@ def end_released_with_no_stamp(record: Record) -> None:
         line.pop("stamps", None)
 
 
+def a_kept_file(record: Record) -> Json:
+    judge = Judge(record)
+    loads = (it for it in record.answered("file-load") if it["photo"] and not judge.lanes[it["part"]].pieces)
+    return next(
+        line
+        for it in loads
+        for line in judge.lanes[it["part"]].lines
+        if line.get("fields", {}).get("file_name") == it["file_name"]
+    )
+
+
 def decide_a_key_again(record: Record) -> None:
     receipt = next(line for line in record.trails[SHOP[0]] if line["kind"] == "receipt")
     record.trails[SHOP[0]].append(receipt | {"id": "f", "parents": [receipt["parents"][0], receipt["id"]]})
@@ -363,6 +374,9 @@ PLANTED: dict[str, Plant] = (
             first(r, "finalising") and status(r).update(finalised=False)
         ),
         "laws 6: before finalising": lambda r: first(r, "finalising") and r.answered("read")[0].update(laws=LAWS),
+        "a load names its file": lambda r: a_kept_file(r)["fields"].update(file_name="another"),
+        "a load names its file: other bytes": lambda r: a_kept_file(r)["fields"].update(file_sha256="0"),
+        "a load names its file: it is not kept": lambda r: a_kept_file(r).pop("attachment"),
         "keys: decided again": decide_a_key_again,
         "verdicts: expect": pass_a_change,
         "P2 one hash: a reading's": change("read", lambda it: it["code"] == 200, hash="0"),

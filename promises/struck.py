@@ -1,8 +1,6 @@
 """Parts whose value from a file is voided, and that get a second value which may or may not be a retest."""
 
-import base64
 import itertools
-import json
 import random
 from collections.abc import Callable
 from datetime import UTC, datetime
@@ -10,6 +8,7 @@ from datetime import UTC, datetime
 import clients
 import watchers
 from calls import order
+from loads import load_file
 from nodes import Fleet, Node, now
 from parts import STRUCK, STRUCK_HOLD, revise
 from record import Json
@@ -21,11 +20,7 @@ def load(tablet: Node, rng: random.Random, part: str, value: str, at: float | No
     """Loads one row under a new name, and gives the ids that were saved."""
     time = datetime.fromtimestamp(at, UTC).strftime(",%Y-%m-%dT%H:%M:%SZ") if at else ""
     text = f"part,characteristic,value{',timestamp' * bool(at)}\n{part},C1,{value}{time}\n"
-    body = {"name": f"{rng.getrandbits(48):x}.csv", "base64": base64.b64encode(text.encode()).decode()}
-    stamp, answer = tablet.call("POST", "files", body | {"options": {"one_serial": True}} | more)
-    ids = list(json.loads(answer)["ids"]) if stamp["code"] == 200 else []
-    tablet.events.append(stamp | {"is": "struck-load", "part": part, "ids": ids})
-    return ids
+    return list(load_file(tablet, rng, part, text, **more)["ids"])
 
 
 def measure_again(fleet: Fleet, rng: random.Random, part: str, first: Node, plant: Node) -> None:
