@@ -11,9 +11,8 @@ import socket
 import time
 from pathlib import Path
 
-from launcher import NodeProcess
-
 import twin
+from launcher import NodeProcess
 from nodes import pid
 from outcome import given, reply, verdict
 

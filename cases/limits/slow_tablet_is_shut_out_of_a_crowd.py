@@ -13,9 +13,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from launcher import NodeProcess
-
 import twin
+from launcher import NodeProcess
 from network import Relay, port
 from outcome import reply, verdict
 

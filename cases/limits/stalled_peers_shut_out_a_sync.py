@@ -11,9 +11,8 @@ import socket
 import time
 from pathlib import Path
 
-from launcher import NodeProcess
-
 import twin
+from launcher import NodeProcess
 from outcome import reply, verdict
 
 CONTROL = os.environ.get("CONTROL") == "1"
