@@ -604,7 +604,7 @@ class State:
 
     def fields(self) -> dict[str, list[str]]:
         fields = defaultdict(set)
-        for line in self.patches["measure"] + self.of["revise"]:
+        for line in self.patches["measure"] + self.patches["note"] + self.of["revise"]:
             for name, text in line.get("fields", {}).items():
                 fields[name].add(text)
         return {name: sorted(texts) for name, texts in fields.items()}
