@@ -55,6 +55,8 @@ For a first look, read these in order:
 - [Eras: an archive, and a floor under the store](eras.md)
 - [Working above a floor](cold-reads.md)
 - [Cheap drops, and quick dropped parts](cheap-drops.md)
+- [Dropped lanes for lists and orders](dropped-lanes.md)
+- [Keeping recent parts at any load](recent-parts.md)
 - [Buckets, and places that hang](buckets.md)
 - [Real plants on an archive of 10,000 eras](old-archives.md)
 - [Eras that another build wrote](eras-across-builds.md)

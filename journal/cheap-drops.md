@@ -33,7 +33,7 @@ Format 3 now has a term for a lane with a void, a correction, a need of stamps o
 
 **A busy plant does not fetch recent parts ahead.** That work saves a small fleet from a dead archive, so it stays. It now rests if few of the parts would fit, or if it would take more than a twentieth of a core.
 The room goes to the directories' rows of lanes, so that the one plant which needs a lane gets it in one round trip. Keeping the set by differences was not built: each merge of spans changes every part's blocks,
-and a set that does not fit is useless however cheaply it is kept.
+and a set that does not fit is useless however cheaply it is kept. [A later entry](recent-parts.md) built it after all, and ended the resting.
 
 **A drop is a job of its own.** It was the end of the round that also tells a writer how far the log is archived, so no era began meanwhile.
 

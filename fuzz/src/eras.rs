@@ -55,7 +55,7 @@ pub fn lane(input: &[u8]) -> Option<()> {
     let (archive, blocks) = (Archive::new(vec![place]), Arc::new(Blocks::new(ROOT.fleet(), 0, 1 << 20)));
     let eras = Eras::new(Manifest::parse(block(b'm', &[&content]).into()).unwrap(), blocks.clone());
     let at = ItemAt { pack: PackAt { era: 1, index: 0 }, item: index };
-    let read = |proofs| blocks.warm(&archive, || eras.page("P", at, proofs)).ok()??.run("P", at).cloned();
+    let read = |proofs| blocks.warm(&archive, || eras.open_row("P", at)).ok()??.run(at, proofs).ok()?;
     let (plain, proven) = (read(Proofs::Without), read(Proofs::With)?);
     let plain = plain.expect("a run that reads with its proof reads without");
     assert_eq!((plain.run.last(), plain.holder()), (proven.run.last(), proven.holder()));

@@ -16,6 +16,9 @@ use twinlaw_history::Hash;
 const RECENT_MANIFESTS: usize = 3;
 const LARGE_MANIFEST_BYTES: usize = 64 << 10;
 
+/// Blocks that are no further apart are read in one request. A request costs a bucket and its client more than these bytes do.
+const GAP_BYTES_MAX: u64 = 16 << 10;
+
 /// A write goes to every place. A read takes the first that gives the right bytes, and asks last one that has just
 /// failed or that hangs. It is cheap to clone.
 #[derive(Clone)]
@@ -151,7 +154,9 @@ impl Archive {
 
 /// `wanted` ascend.
 fn read_from(place: &Watched, wanted: &[BlockRef], found: &mut BTreeMap<BlockRef, Bytes>) -> Result<()> {
-    let rows = Vec::from_iter(wanted.chunk_by(|a, b| a.object == b.object && a.end() == b.offset));
+    let rows = Vec::from_iter(
+        wanted.chunk_by(|a, b| a.object == b.object && (a.end()..=a.end() + GAP_BYTES_MAX).contains(&b.offset)),
+    );
     let range = |row: &&[BlockRef]| (name_of(row[0].object), row[0].offset..row[row.len() - 1].end());
     let ranges = Vec::from_iter(rows.iter().map(range));
     let (mut answers, mut outcome) = (place.place.get_ranges(&ranges).into_iter(), Ok(()));

@@ -5,8 +5,8 @@
 
 use crate::block::{Block, BlockRef, hash, kind};
 use crate::cold::{self, ColdBlock, Use};
-use crate::lane_row::PageRow;
-use crate::{Archive, Cache, Cold, Error, ItemAt, MaybeCold, OrderKeys, Page, Proofs, Result, gather, noting};
+use crate::lane_reading::RowListing;
+use crate::{Archive, Cache, Cold, Error, ItemAt, MaybeCold, OrderKeys, Page, Result, gather, noting};
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -16,7 +16,7 @@ use twinlaw_history::{FleetId, Hash};
 
 /// A stray past this many is forgotten. Whoever needs it asks again.
 const STRAYS_MAX: usize = 4_096;
-const STASHED_AT_ONCE: usize = 1_024;
+const STASHED_AT_ONCE: usize = 4_096;
 /// About sixteen decoded pages, so that no one lane fills the cache.
 const CACHE_BYTES_PER_PAGE: usize = 2 << 20;
 /// What the maps spend on a block.
@@ -51,6 +51,10 @@ pub(crate) struct Held {
 }
 
 impl Held {
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
     }
@@ -69,12 +73,19 @@ impl std::ops::Deref for Held {
 #[derive(Clone, Default)]
 pub struct Pins {
     blocks: HashMap<Hash, Arc<Bytes>>,
+    /// Of [look-ups](crate::memo).
+    results: Vec<Arc<dyn Send + Sync>>,
     size_bytes: usize,
 }
 
 impl Pins {
     pub fn add(&mut self, more: &Pins) {
         more.blocks.iter().for_each(|(hash, bytes)| self.push(*hash, bytes));
+        self.results.extend_from_slice(&more.results);
+    }
+
+    pub(crate) fn push_result(&mut self, result: Arc<dyn Send + Sync>) {
+        self.results.push(result);
     }
 
     pub(crate) fn push(&mut self, hash: Hash, bytes: &Arc<Bytes>) {
@@ -106,8 +117,10 @@ pub struct Blocks {
     pub(crate) memo_bytes: [usize; 2],
     /// By [`Use`].
     decoded: [Cache<Hash, Held>; 2],
-    /// Single lanes of pages.
+    /// Single lanes of compact pages.
     lanes: Cache<Hash, Page>,
+    /// By their rows' [keys](crate::lane_row::PageRow::key).
+    pub(crate) listings: Cache<(Hash, ItemAt), RowListing>,
     encoded: Cache<Hash, Bytes>,
     /// All that a cache or a pin holds.
     in_memory: Mutex<HashMap<Hash, Weak<Bytes>>>,
@@ -117,24 +130,9 @@ pub struct Blocks {
     pub order_keys: OrderKeys,
 }
 
-/// How a lane is being read.
-#[derive(Clone, Copy)]
-pub(crate) struct LaneRead {
-    pub proofs: Proofs,
-    /// Such a lane takes only its own runs from a compact page. All its pages together would fit in no cache, so each pass over
-    /// the lane would decode them again.
-    pub is_long: bool,
-}
-
 /// Names something that is decoded from a block.
 fn lane_key(block: &BlockRef, which: &[u8]) -> Hash {
     hash(&[&block.hash.0, which].concat())
-}
-
-/// Rival eras may have equal blocks at equal places, but only a shift's head says whose runs its frame has.
-fn picked_key(row: &PageRow, last: ItemAt, proofs: Proofs) -> Hash {
-    let block = row.blocks().last().expect("a row has a block");
-    lane_key(&block.0, &[&last.key()[..], &[proofs as u8]].concat())
 }
 
 impl Blocks {
@@ -150,6 +148,7 @@ impl Blocks {
             memo_bytes: [name_bytes / 16, other_bytes / 16],
             decoded,
             lanes,
+            listings: Cache::new(other_bytes / 4),
             encoded,
             in_memory,
             stash,
@@ -200,19 +199,13 @@ impl Blocks {
         Ok([shift, frame])
     }
 
-    /// At least the runs that a row of this part's lane stands for. The last of them is at `last`.
-    pub(crate) fn runs(&self, (last, row): (ItemAt, &PageRow), part: &str, read: LaneRead) -> Result<Page> {
-        let Some(pick) = &row.pick else { return self.compact_page(&row.page, part, read.is_long) };
-        let key = |proofs| picked_key(row, last, proofs);
-        if let Some(page) = self.lanes.get(key(read.proofs)).filter(|_| !cold::is_watched()) {
-            return Ok(Page::clone(&page));
-        }
-        let page = row.picked(pick, last, self, read.proofs)?;
-        self.lanes.put(key(read.proofs), Arc::new(page.clone()), ENTRY_BYTES + page.size_bytes());
-        Ok(page)
+    pub(crate) fn keep_listing(&self, key: (Hash, ItemAt), listing: RowListing) -> Arc<RowListing> {
+        let size_bytes = ENTRY_BYTES + listing.size_bytes();
+        self.listings.put(key, listing.into(), size_bytes)
     }
 
-    fn compact_page(&self, named: &BlockRef, part: &str, is_long: bool) -> Result<Page> {
+    /// A page that has at least the part's runs in this compact page.
+    pub(crate) fn compact_page(&self, named: &BlockRef, part: &str, is_long: bool) -> Result<Page> {
         let key = lane_key(named, part.as_bytes());
         if let Some(page) = self.lanes.get(key) {
             return Ok(Page::clone(&page));
@@ -227,14 +220,9 @@ impl Blocks {
         Ok(page)
     }
 
-    /// Cold unless [`Blocks::runs`] can give these without their proofs.
-    pub(crate) fn touch_runs(&self, (last, row): (ItemAt, &PageRow), part: &str) -> Result<()> {
-        let key = match row.pick {
-            Some(_) => picked_key(row, last, Proofs::Without),
-            None => lane_key(&row.page, part.as_bytes()),
-        };
-        let is_decoded = self.lanes.get(key).is_some();
-        gather(row.blocks().filter(|_| !is_decoded).map(|block| self.touch(block))).map(drop)
+    /// Whether [`Blocks::compact_page`] needs no block for this part.
+    pub(crate) fn has_compact_lane(&self, named: &BlockRef, part: &str) -> bool {
+        self.lanes.get(lane_key(named, part.as_bytes())).is_some()
     }
 
     /// Cold unless the block is at hand.
@@ -291,11 +279,7 @@ impl Blocks {
     /// `bytes` have been checked.
     fn hold(&self, hash: Hash, bytes: Bytes) -> Arc<Bytes> {
         let (mut all, size_bytes) = (self.in_memory.lock(), ENTRY_BYTES + bytes.len());
-        if all.len() == all.capacity() {
-            all.retain(|_, bytes| bytes.strong_count() > 0);
-            let count = all.len();
-            all.reserve(count);
-        }
+        crate::memo::forget_the_dead(&mut all);
         // Another caller's pin must go on being found.
         let bytes = all.get(&hash).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(bytes));
         all.insert(hash, Arc::downgrade(&bytes));

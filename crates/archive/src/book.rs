@@ -4,10 +4,11 @@
 use crate::block::{kind, squeezed};
 use crate::{Error, ItemAt, PackAt, Result};
 use std::cmp::Ordering;
+use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_history::cbor::{Codec, Reader};
 use twinlaw_history::compact::{self, Care, Proven};
-use twinlaw_history::{FleetId, Invalid, Proof, Run, SealNumber, Tip, WriterId, cbor_struct};
+use twinlaw_history::{FleetId, Invalid, Proof, Run, Tip, WriterId, cbor_struct};
 
 /// A run, and where the archive has it.
 #[derive(Debug, Clone)]
@@ -21,15 +22,6 @@ pub struct BookRun {
 }
 
 impl BookRun {
-    /// As [`BookRun::holder`], with no hashing.
-    pub fn holders_number(&self) -> (WriterId, SealNumber) {
-        let own = || self.proof.as_ref().map(|proof| (proof.seal.writer, proof.seal.number));
-        self.holder
-            .map(|(writer, tip)| (writer, tip.number))
-            .or_else(own)
-            .expect("a page has only runs of sealed packs")
-    }
-
     /// About how much memory it holds. A run's header is also kept decoded.
     pub(crate) fn size_bytes(&self) -> usize {
         size_of::<BookRun>() + self.run.header_bytes().len() + raw_bytes(self)
@@ -78,12 +70,12 @@ pub struct Page(pub(crate) Arc<[BookRun]>);
 impl Page {
     /// The runs of one part.
     pub fn lane(&self, part: &str) -> &[BookRun] {
-        let from = &self.0[self.0.partition_point(|it| it.run.part() < part)..];
-        &from[..from.partition_point(|it| it.run.part() == part)]
+        &self.0[self.range_of(part)]
     }
 
-    pub fn run(&self, part: &str, at: ItemAt) -> Option<&BookRun> {
-        Some(&self.0[self.0.binary_search_by(|it| (it.run.part(), it.at).cmp(&(part, at))).ok()?])
+    pub(crate) fn range_of(&self, part: &str) -> Range<usize> {
+        let start = self.0.partition_point(|it| it.run.part() < part);
+        start..start + self.0[start..].partition_point(|it| it.run.part() == part)
     }
 
     /// A block with some of one era's runs. It has been decoded again, since a plant may drop its packs on its strength.

@@ -20,6 +20,12 @@ pub(crate) enum Use {
 pub struct ColdBlock(pub(crate) BlockRef, pub(crate) Use);
 
 impl ColdBlock {
+    /// For tests: a block that no archive has, which is named by a hash of `name`.
+    pub fn imagined(name: &[u8], size_bytes: u32) -> ColdBlock {
+        let hash = crate::block::hash(name);
+        ColdBlock(BlockRef { object: hash, offset: 0, size_bytes, hash }, Use::Other)
+    }
+
     pub fn hash(&self) -> Hash {
         self.0.hash
     }

@@ -1,8 +1,8 @@
 //! Looking things up in an era and all before it. No call waits for a place: each gives [`Cold`](crate::Cold) instead.
 
 use crate::block::BlockRef;
-use crate::blocks::LaneRead;
 use crate::cold::{self, ColdBlock, Use};
+use crate::lane_reading::Row;
 use crate::lane_row::PageRow;
 use crate::manifest::Span;
 use crate::memo::{Found, Memo};
@@ -10,14 +10,14 @@ use crate::names::{Name, Serials};
 use crate::rows::{self, EraRow, ORDER_KEY_BYTES, key, lane_key, topic};
 use crate::table::Table;
 use crate::terms::{self, ANY_PART, Term, TermKind};
-use crate::{Blocks, BookRun, Chain, Error, Heads, ItemAt, Manifest, PackAt, Page, Proofs, Result, gather};
+use crate::{Blocks, Chain, Error, Heads, ItemAt, Manifest, PackAt, Result, gather};
 use bytes::Bytes;
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Hash, Height, Item, KeyId, Nonce, Pack, PhotoId, PlanId, SealId, SealNumber, Tip, WriterId};
+use twinlaw_history::{Hash, Item, KeyId, Nonce, Pack, PhotoId, PlanId, SealId, SealNumber, Tip, WriterId};
 
 #[derive(Clone)]
 pub struct Eras {
@@ -38,19 +38,6 @@ struct Memos {
     pages: Memo<PageRows>,
 }
 
-/// The pages that have some of a lane.
-pub struct OldLane<'a> {
-    part: &'a str,
-    pages: Vec<Page>,
-}
-
-impl OldLane<'_> {
-    /// In the archive's order.
-    pub fn runs(&self) -> impl Iterator<Item = &BookRun> {
-        self.pages.iter().flat_map(|page| page.lane(self.part))
-    }
-}
-
 /// One table names what another lacks.
 fn inconsistent() -> Error {
     Error::Format("its tables do not agree".to_owned())
@@ -64,6 +51,19 @@ pub(crate) fn adopted_order(item: &Item) -> Option<Nonce> {
 
 fn flattened<T>(found: Vec<impl IntoIterator<Item = T>>) -> Vec<T> {
     found.into_iter().flatten().collect()
+}
+
+/// The rows under a lane's key in one directory. The row of its heads gives none.
+pub(crate) fn lane_rows(directory: Table<'_>, key: &[u8]) -> Result<Vec<Option<(ItemAt, PageRow)>>> {
+    let page = |rest: &[u8], row: &[u8]| match rest.is_empty() {
+        true => Ok(None),
+        false => Ok(Some((ItemAt::ending(rest)?, PageRow::from_cbor(row)?))),
+    };
+    directory.all((key, &[]), &page)
+}
+
+pub(crate) fn blocks_of<'a>(rows: impl Iterator<Item = &'a (ItemAt, PageRow)>) -> Vec<(ColdBlock, Vec<PlanId>)> {
+    rows.flat_map(|(_, row)| row.blocks().map(|block| (block, row.plans.clone()))).collect()
 }
 
 fn era_in(key: &[u8], _: &[u8]) -> Result<u32> {
@@ -88,6 +88,10 @@ impl Eras {
 
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    pub(crate) fn blocks(&self) -> &Blocks {
+        &self.blocks
     }
 
     pub(crate) fn spans(&self) -> &[Span] {
@@ -152,7 +156,7 @@ impl Eras {
         }
         let read =
             |table: Table<'_>, key: &[u8]| Ok(Vec::from_iter(table.first((key, &[]), |_, it| Heads::parse(it))?));
-        let found = self.memos.heads.get_or(part.as_bytes(), cold::is_watched(), || {
+        let found = self.memos.heads.get_or(part.as_bytes(), cold::is_listing(), || {
             let heads = Heads::among(self.in_lane(part, read)?.iter().flat_map(|heads| heads.ends().iter().copied()));
             Ok((heads.clone(), heads.map_or(0, |heads| size_of_val(heads.ends()))))
         });
@@ -160,34 +164,16 @@ impl Eras {
     }
 
     /// It may be none if there are none.
-    fn page_rows(&self, part: &str) -> Result<Option<Arc<Found<PageRows>>>> {
-        let page = |rest: &[u8], row: &[u8]| match rest.is_empty() {
-            true => Ok(None),
-            false => Ok(Some((ItemAt::ending(rest)?, PageRow::from_cbor(row)?))),
-        };
+    pub(crate) fn page_rows(&self, part: &str) -> Result<Option<Arc<Found<PageRows>>>> {
         let find = || {
-            let rows = self.in_lane(part, |table, key| table.all((key, &[]), &page)).map(flattened)?;
+            let rows = self.in_lane(part, lane_rows).map(flattened)?;
             let plans_bytes: usize = rows.iter().map(|(_, row)| size_of_val(&row.plans[..])).sum();
             let size_bytes = rows.capacity() * size_of::<(ItemAt, PageRow)>() + plans_bytes;
             Ok((rows, size_bytes))
         };
         (cold::is_listing() || self.may_have(part)?)
-            .then(|| self.memos.pages.get_or(part.as_bytes(), cold::is_watched(), find))
+            .then(|| self.memos.pages.get_or(part.as_bytes(), cold::is_listing(), find))
             .transpose()
-    }
-
-    /// At least those runs of a lane that have an entry at one of these heights. They may lack their proofs.
-    pub fn lane<'a>(&self, part: &'a str, heights: RangeInclusive<Height>) -> Result<OldLane<'a>> {
-        let is_above = heights.start().0 > 0 && self.heads(part)?.is_none_or(|heads| heads.top() < *heights.start());
-        let all = if is_above { None } else { self.page_rows(part)? };
-        let rows = all.iter().flat_map(|all| &all.value).map(|(last, row)| (*last, row));
-        let rows = rows.filter(|(_, row)| row.highest >= *heights.start() && row.lowest <= *heights.end());
-        let rows = Vec::from_iter(rows);
-        let read = LaneRead { proofs: Proofs::Without, is_long: rows.len() > self.blocks.short_lane_pages };
-        // A hold must learn at once that such a lane is cold, and not after the pages at hand have been decoded.
-        gather(rows.iter().filter(|_| read.is_long).map(|row| self.blocks.touch_runs(*row, part)))?;
-        let pages = rows.iter().map(|row| self.blocks.runs(*row, part, read));
-        Ok(OldLane { part, pages: gather(pages)? })
     }
 
     /// False if the archive has no run of this part. It reads only the name sets.
@@ -204,9 +190,7 @@ impl Eras {
 
     /// The blocks that have a lane, each with the plans that the lane cites there. It reads none of them.
     pub fn pages(&self, part: &str) -> Result<Vec<(ColdBlock, Vec<PlanId>)>> {
-        let all = self.page_rows(part)?;
-        let rows = all.iter().flat_map(|all| &all.value);
-        Ok(rows.flat_map(|(_, row)| row.blocks().map(|block| (block, row.plans.clone()))).collect())
+        Ok(blocks_of(self.page_rows(part)?.iter().flat_map(|all| &all.value)))
     }
 
     /// The first `limit` parts from the name `from` on that have one of these terms. It may leave out those that got it
@@ -256,14 +240,23 @@ impl Eras {
         gather(self.directories().map(|table| table.some((&[topic::PLAN], &[]), limit, &mut Vec::new()))).map(drop)
     }
 
-    /// The page that has this run of a part, if it is one.
-    pub fn page(&self, part: &str, at: ItemAt, proofs: Proofs) -> Result<Option<Page>> {
-        let runs = |last, row: &PageRow| self.blocks.runs((last, row), part, LaneRead { proofs, is_long: false });
+    /// One of the `rows` that a part's lane has.
+    pub(crate) fn row<'a>(&self, part: &'a str, rows: usize, last: ItemAt, row: &'a PageRow) -> Row<'a> {
+        Row { part, last, row, is_of_long_lane: rows > self.blocks.short_lane_pages }
+    }
+
+    /// Reads the first row of a part's lane that ends at this place or later, if its era has one.
+    pub(crate) fn with_row<T>(
+        &self,
+        part: &str,
+        at: ItemAt,
+        read: impl FnOnce(Row<'_>) -> Result<T>,
+    ) -> Result<Option<T>> {
         if let Some(Found { value: rows, .. }) = self.memos.pages.get(part.as_bytes()).as_deref() {
             let row = rows.get(rows.partition_point(|(last, _)| *last < at));
-            return row.map(|(last, row)| runs(*last, row)).transpose();
+            return row.map(|(last, row)| read(self.row(part, rows.len(), *last, row))).transpose();
         }
-        let read = |rest: &[u8], row: &[u8]| runs(ItemAt::ending(rest)?, &PageRow::from_cbor(row)?);
+        let read = |rest: &[u8], row: &[u8]| read(self.row(part, 1, ItemAt::ending(rest)?, &PageRow::from_cbor(row)?));
         self.directory_of(at.pack.era)?.first((&lane_key(part), &at.key()), read)
     }
 
@@ -339,7 +332,7 @@ impl Eras {
 
     pub fn plan(&self, id: PlanId) -> Result<Option<ItemAt>> {
         let find = || Ok((self.first_copy(topic::PLAN, &id.0)?, 0));
-        Ok(self.memos.plans.get_or(&id.0, cold::is_watched(), find)?.value)
+        Ok(self.memos.plans.get_or(&id.0, cold::is_listing(), find)?.value)
     }
 
     pub fn photo(&self, id: PhotoId) -> Result<Option<ItemAt>> {

@@ -1,11 +1,11 @@
 //! A directory's row for some runs of one lane, which follow each other in the archive's order. It names every block that they
 //! need, so reading them takes one round trip.
 
+use crate::ItemAt;
 use crate::block::BlockRef;
 use crate::cold::{ColdBlock, Use};
-use crate::{Blocks, ItemAt, Page, Result};
 use twinlaw_history::cbor::{Codec, Malformed, Reader, Writer};
-use twinlaw_history::{Height, PlanId, cbor_enum};
+use twinlaw_history::{Hash, Height, PlanId, cbor_enum};
 
 /// Whether a read needs the runs' proofs. They cost more than the runs do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -63,20 +63,9 @@ impl PageRow {
         [self.page].into_iter().chain(head).map(|block| ColdBlock(block, Use::Other))
     }
 
-    /// Its runs, of which the last is at `last`. `pick` is its own.
-    pub fn picked(&self, pick: &Pick, last: ItemAt, blocks: &Blocks, proofs: Proofs) -> Result<Page> {
-        let runs: Result<_> = match pick {
-            Pick::Copied { first, count } => {
-                let block = blocks.get(&self.page, Use::Other)?;
-                let run = |index| block.plain_page()?.run(last.pack.era, index, proofs);
-                (*first..first.saturating_add(*count)).map(run).collect()
-            }
-            Pick::InShift { head, items } => {
-                let [head, frame] = blocks.frame(head, &self.page, last.item)?;
-                let run = |item: &u32| head.shift_head()?.run(frame.frame()?, ItemAt { item: *item, ..last }, proofs);
-                items.iter().map(run).collect()
-            }
-        };
-        runs.map(Page)
+    /// Names its runs, of which the last is at `last`. Rival eras may have equal blocks at equal places, but only a shift's head
+    /// says whose runs its frame has.
+    pub fn key(&self, last: ItemAt) -> (Hash, ItemAt) {
+        (self.blocks().last().expect("a row has a block").hash(), last)
     }
 }

@@ -16,10 +16,12 @@ mod certificate;
 mod chain;
 mod cold;
 mod copies;
+mod directories;
 mod eras;
 mod error;
 mod keys;
 mod label;
+mod lane_reading;
 mod lane_row;
 mod lanes;
 mod lines;
@@ -55,9 +57,11 @@ pub use cold::{
     Cold, ColdBlock, MaybeCold, gather, listing, may_do_without_blocks, noting, pinning, unscoped, without_waiting,
 };
 pub use copies::{Depth, Secured};
-pub use eras::{Eras, OldLane};
+pub use directories::Directory;
+pub use eras::Eras;
 pub use error::{Error, Result};
 pub use keys::{KeyReach, OrderKeys};
+pub use lane_reading::{ListedRun, Listing, OpenRow, StoredFrame};
 pub use lane_row::Proofs;
 pub use lines::{Line, last_passing};
 pub use manifest::{Format, Manifest, Shape, Standing};

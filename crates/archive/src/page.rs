@@ -91,11 +91,12 @@ impl PlainPage {
         let (holder, adopted): ((WriterId, Tip), Option<WriterId>) = (Codec::decode(r)?, Codec::decode(r)?);
         // A copy, or a run that stays in some cache would keep its whole page in memory.
         let run = Run::parse(adopted.unwrap_or(holder.0), Bytes::copy_from_slice(r.rest()))?;
-        let proof = match proofs {
-            Proofs::With => Codec::from_cbor(self.proofs()?.get(index)?)?,
-            Proofs::Without => None,
-        };
+        let proof = if proofs == Proofs::With { self.proof(index)? } else { None };
         Ok(BookRun { at, run, proof, holder: Some(holder) })
+    }
+
+    pub fn proof(&self, index: u32) -> Result<Option<Box<Proof>>> {
+        Ok(Codec::from_cbor(self.proofs()?.get(index)?)?)
     }
 
     /// Expanded proofs take about twice their stored size.

@@ -47,14 +47,14 @@ pub(crate) fn ending<const N: usize>(key: &[u8]) -> Result<[u8; N]> {
 }
 
 /// Where a pack is in the archive. This order is a causal one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PackAt {
     pub era: u32,
     pub index: u32,
 }
 cbor_struct!(PackAt { era, index });
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ItemAt {
     pub pack: PackAt,
     pub item: u32,

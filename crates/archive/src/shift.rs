@@ -43,7 +43,7 @@ pub(crate) fn pack_in(body: &[u8]) -> Result<Bytes> {
 
 pub(crate) struct ShiftHead {
     pub head: PackHead,
-    holder: (WriterId, Tip),
+    pub holder: (WriterId, Tip),
 }
 
 impl ShiftHead {

@@ -47,7 +47,7 @@ fn reader(manifest: &Manifest) -> (Arc<Blocks>, Eras) {
 /// From an empty cache.
 fn lane(archive: &Archive, manifest: &Manifest, part: &str) -> Result<Vec<Position>> {
     let (blocks, eras) = reader(manifest);
-    blocks.warm(archive, || Ok(eras.lane(part, ALL_HEIGHTS)?.runs().map(|it| it.run.last()).collect()))
+    blocks.warm(archive, || Ok(eras.lane(part, ALL_HEIGHTS)?.iter().map(|it| it.run.last()).collect()))
 }
 
 fn write_again(archive: &Archive, manifest: &Manifest, packs: &[Pack]) -> Result<Manifest> {
@@ -81,8 +81,9 @@ fn at_ten_thousand_eras_a_manifest_is_small_and_an_old_part_takes_a_few_round_tr
     let (eras, at) =
         (Eras::new(manifest.clone(), blocks.clone()), ItemAt { pack: PackAt { era: 5, index: 0 }, item: 0 });
     blocks.warm(&archive, || eras.lane("busy", ALL_HEIGHTS)).unwrap();
-    let page = eras.page("busy", at, Proofs::Without).unwrap().unwrap();
-    assert!(page.run("busy", at).is_some() && page.lane("SN-5").is_empty(), "a long lane keeps no other's runs");
+    let row = eras.open_row("busy", at).unwrap().unwrap();
+    assert_eq!(row.run(at, Proofs::Without).unwrap().unwrap().run.part(), "busy");
+    assert!(row.listed(ItemAt { item: 1, ..at }).is_none(), "a long lane keeps no other's runs");
     let (blocks, eras) = reader(&manifest);
     assert_eq!(blocks.warm(&archive, || eras.heads("busy")).unwrap().unwrap().ends().last(), line.busy.last());
     for era in [1, 8, 9, 4096, 4097, 10_000] {

@@ -93,8 +93,9 @@ fn read_lanes(held: &Snapshot, archive: &Archive, last: &Manifest) -> Outcome {
             size_bytes += blocks.warm(archive, || eras.pages(part))?.iter().map(|it| it.0.size_bytes()).sum::<usize>();
             let began = Instant::now();
             let lane = blocks.warm(archive, || eras.lane(part, Height(0)..=Height(u64::MAX)))?;
-            for run in lane.runs() {
-                runs += usize::from(blocks.warm(archive, || eras.page(part, run.at, proofs))?.is_some());
+            for run in &lane {
+                let row = blocks.warm(archive, || eras.open_row(part, run.at))?.ok_or("a listed run has no row")?;
+                runs += usize::from(row.run(run.at, proofs)?.is_some());
             }
             spent_s += began.elapsed().as_secs_f64();
         }

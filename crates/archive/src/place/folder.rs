@@ -5,12 +5,14 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tempfile::NamedTempFile;
 
-/// Ranges are read one by one until that has taken this long, and then on threads, since a share may be far away.
-const SLOW: Duration = Duration::from_millis(5);
+/// Ranges are read one by one, unless the last few reads have each taken this long. They are then read on threads, since the share
+/// is far away. One slow read shows only that its thread had to wait for a core.
+const SLOW: Duration = Duration::from_millis(1);
+const SLOW_READS_MIN: u64 = 2;
 const READERS_MAX: usize = 32;
 /// A file is read in pieces of this size, so that a slow share is seen to answer.
 const PIECE_BYTES: usize = 64 << 10;
@@ -18,8 +20,8 @@ const PIECE_BYTES: usize = 64 << 10;
 /// A folder, which several plants may share. Each object is a file.
 pub struct Folder {
     path: PathBuf,
-    /// The last read was.
-    is_slow: AtomicBool,
+    /// How many reads of ranges have been slow since the last that was quick.
+    slow_reads: AtomicU64,
     arrived_bytes: AtomicU64,
 }
 
@@ -27,7 +29,7 @@ impl Folder {
     /// The folder must exist by the first write. It is never made, since a share that is not mounted would then fill the
     /// plant's own disk, and pass for a second copy.
     pub fn new(path: impl Into<PathBuf>) -> Folder {
-        Folder { path: path.into(), is_slow: false.into(), arrived_bytes: 0.into() }
+        Folder { path: path.into(), slow_reads: SLOW_READS_MIN.into(), arrived_bytes: 0.into() }
     }
 
     /// Writes the bytes beside where they belong, and has `publish` give them their name.
@@ -108,10 +110,17 @@ impl Place for Folder {
     }
 
     fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
-        let read = |(name, range): &(String, Range<u64>)| self.get_range(name, range);
-        let (began, mut found) = (Instant::now(), Vec::new());
-        let is_quick = || !self.is_slow.load(Relaxed) && began.elapsed() < SLOW;
-        found.extend(ranges.iter().take_while(|_| is_quick()).map(read));
+        let read = |(name, range): &(String, Range<u64>)| {
+            let (began, bytes) = (Instant::now(), self.get_range(name, range));
+            if began.elapsed() < SLOW {
+                self.slow_reads.store(0, Relaxed);
+            } else {
+                self.slow_reads.fetch_add(1, Relaxed);
+            }
+            bytes
+        };
+        let is_quick = || ranges.len() == 1 || self.slow_reads.load(Relaxed) < SLOW_READS_MIN;
+        let mut found = Vec::from_iter(ranges.iter().take_while(|_| is_quick()).map(read));
         let rest = &ranges[found.len()..];
         std::thread::scope(|scope| {
             let shares = rest.chunks(rest.len().div_ceil(READERS_MAX).max(1));
@@ -119,7 +128,6 @@ impl Place for Folder {
                 Vec::from_iter(shares.map(|share| scope.spawn(move || Vec::from_iter(share.iter().map(read)))));
             found.extend(readers.into_iter().flat_map(|reader| reader.join().expect("reading does not panic")));
         });
-        self.is_slow.store(began.elapsed() >= SLOW, Relaxed);
         found
     }
 

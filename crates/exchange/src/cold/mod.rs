@@ -28,7 +28,7 @@ const NEAR_PLANTS: usize = 2;
 const GAP_FACTOR: u64 = 4;
 /// What was fetched stays at hand for this long, as far as it fits in this.
 const LEASE_MS: u64 = 30_000;
-const LEASED_BYTES_MAX: usize = 128 << 20;
+const LEASED_BYTES_MAX: usize = 32 << 20;
 
 /// How long something waits while none of its blocks comes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -118,6 +118,11 @@ impl Answers {
         self.serving.get(&link).is_some_and(has_work)
     }
 
+    /// Whether some answer has yet to read the log.
+    pub fn is_reading(&self) -> bool {
+        self.serving.values().any(|serving| !matches!(serving.state, State::Ending(_)))
+    }
+
     pub fn count_for(&self, tablet: WriterId) -> usize {
         self.serving.values().filter(|serving| serving.owner.0 == tablet).count()
     }

@@ -155,6 +155,10 @@ impl Watches {
         self.answers.is_working_for(link) || self.openings.contains_key(&link)
     }
 
+    pub fn is_reading(&self) -> bool {
+        self.answers.is_reading()
+    }
+
     pub fn forget_link(&mut self, link: LinkId) {
         self.statements.remove(&link);
         self.openings.remove(&link);

@@ -87,6 +87,11 @@ impl Exchange {
         self.cold.stall(&self.node)
     }
 
+    /// Whether the answer to some work list is being made. A drop could make its tablet ask for all of it again.
+    pub fn is_answering_a_list(&self) -> bool {
+        self.watches.is_reading()
+    }
+
     /// 0 if there is no floor.
     pub fn floor_position(&self) -> twinlaw_store::LogPosition {
         self.node.view.floor_position()

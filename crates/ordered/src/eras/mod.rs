@@ -19,7 +19,7 @@ pub(crate) use leaping::{LeapRule, leap_if_asked};
 pub(crate) use making::{Attested, Writing, Written};
 pub use merging::first_lacked;
 pub use places::{PlaceStatus, STAND_IN, why_it_may_cover};
-pub(crate) use recent::Recent;
+pub(crate) use recent::{Recent, Touched};
 pub(crate) use strays::Searched;
 pub(crate) use tending::{Dropping, Errand, Report, Tender};
 

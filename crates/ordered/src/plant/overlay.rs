@@ -1,7 +1,7 @@
 //! A plant's own state, and how its replica sees that.
 
 use super::{FoldedLane, Revoking};
-use crate::eras::{Recent, leap_if_asked};
+use crate::eras::{Recent, Touched, leap_if_asked};
 use parking_lot::Mutex;
 use ref_cast::{RefCastCustom, ref_cast_custom};
 use std::ops::{Deref, Range};
@@ -24,6 +24,7 @@ pub struct Plant(Replica);
 pub(crate) struct PlantState {
     pub folded: LaneCache<FoldedLane>,
     pub recent: Mutex<Recent>,
+    pub touched: Touched,
     /// Why this start did not make the leap that the last life asked for.
     pub leap_failure: Option<String>,
     revoking: Revoking,
@@ -38,7 +39,8 @@ impl Plant {
         drop(loan);
         opening.finish((store, WorkList::All), seed, |opening, _, _| {
             let folded = LaneCache::new(opening.options.cache_bytes * FOLDED_CACHE_FACTOR);
-            Ok(PlantState { folded, recent: Mutex::default(), leap_failure, revoking: Revoking::default() })
+            let (recent, touched, revoking) = Default::default();
+            Ok(PlantState { folded, recent, touched, leap_failure, revoking })
         })
     }
 
@@ -86,6 +88,7 @@ impl Overlay for PlantState {
 
     fn on_durable(&self, commit: &Commit, after: &Snapshot) {
         self.revoking.on_commit(commit, after);
+        self.touched.on_commit(commit);
     }
 
     fn is_folded(&self, part: &str) -> bool {

@@ -36,6 +36,8 @@ pub(super) struct Pool {
     idlers: Option<Idlers>,
     shared: Arc<Shared>,
     handles: Vec<JoinHandle<()>>,
+    /// Otherwise its jobs may never end, and a stop leaves their threads behind.
+    is_awaited: bool,
 }
 
 /// A panic is a broken invariant. Going on without the thread would leave requests unanswered for ever, while a
@@ -50,7 +52,7 @@ pub(super) fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHand
 }
 
 /// Starts a thread for jobs. Only at a plant does that have a `niceness`.
-pub(super) fn spawn_below(
+fn spawn_below(
     name: &str,
     niceness: Option<i32>,
     idlers: Option<Idlers>,
@@ -68,8 +70,10 @@ pub(super) fn spawn_below(
 }
 
 impl Pool {
-    pub fn new(name: String, threads_max: usize, niceness: Option<i32>, idlers: Option<Idlers>) -> Pool {
-        Pool { name, threads_max, niceness, idlers, shared: Arc::default(), handles: Vec::new() }
+    /// With no `threads_max` no job waits for another, and a stop waits for none.
+    pub fn new(name: String, threads_max: Option<usize>, niceness: Option<i32>, idlers: Option<Idlers>) -> Pool {
+        let (is_awaited, threads_max) = (threads_max.is_some(), threads_max.unwrap_or(usize::MAX));
+        Pool { name, threads_max, niceness, idlers, shared: Arc::default(), handles: Vec::new(), is_awaited }
     }
 
     pub fn run(&mut self, work: Work) {
@@ -116,6 +120,7 @@ impl Shared {
 impl Drop for Pool {
     fn drop(&mut self) {
         self.close();
+        self.handles.retain(|_| self.is_awaited);
         self.handles.drain(..).for_each(|handle| handle.join().expect("no panic leaves its thread"));
     }
 }

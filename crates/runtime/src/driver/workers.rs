@@ -5,7 +5,7 @@
 //!
 //! A tablet has no ticks, so none of its threads is nice. One that is would starve beside other programs, with a lock held.
 
-use super::pool::{Pool, Work, spawn_below};
+use super::pool::{Pool, Work};
 use super::priority::Idlers;
 use std::collections::BTreeMap;
 use twinlaw_exchange::Class;
@@ -73,9 +73,7 @@ impl Workers {
         if let Some(idlers) = idlers {
             work = idlers.counted(work);
         }
-        let Some(threads_max) = threads_max(class, self.cores) else {
-            return drop(spawn_below(&name(), niceness, idlers.cloned(), work));
-        };
+        let threads_max = threads_max(class, self.cores);
         self.pools.entry(class).or_insert_with(|| Pool::new(name(), threads_max, niceness, idlers.cloned())).run(work);
     }
 }

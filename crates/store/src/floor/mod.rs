@@ -43,7 +43,7 @@ pub(crate) use leap::finish_leap;
 pub(crate) use marker::marked_extent;
 pub(crate) use overrun::take_back_overrun;
 pub use raise::Rise;
-pub(crate) use reading::place_of;
+pub(crate) use reading::{listed_place, place_of};
 pub(crate) use stash::Stash;
 pub use touch::nonce_after;
 

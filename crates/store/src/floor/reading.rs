@@ -5,9 +5,11 @@ use crate::{Error, LogPosition, Result, RunPlace, Snapshot, Store, Witnessed};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use twinlaw_archive::{Blocks, BookRun, ColdBlock, Heads, ItemAt, PackAt, Page, Proofs, Term, gather};
+use twinlaw_archive::{
+    Blocks, BookRun, ColdBlock, Heads, ItemAt, ListedRun, MaybeCold, OpenRow, PackAt, StoredFrame, Term, gather,
+};
 use twinlaw_history::{
-    Height, Item, KeyId, Pack, PhotoId, PlanId, Position, Proof, Refusal, Run, Seal, SealNumber, Tip, WriterId,
+    EntryId, Height, Item, KeyId, Pack, PhotoId, PlanId, Position, Proof, Refusal, Run, Seal, SealNumber, Tip, WriterId,
 };
 
 /// Heights that are further apart than this are looked up apart, so that the pages between them are not fetched.
@@ -16,6 +18,10 @@ const NEAR_HEIGHTS: u64 = 1024;
 pub(crate) fn place_of(old: &BookRun) -> RunPlace {
     let (position, item) = (old.at.pack.into(), old.at.item);
     RunPlace { position, item, last_height: old.run.last().height, entries: old.run.count() }
+}
+
+pub(crate) fn listed_place(old: &ListedRun) -> RunPlace {
+    RunPlace { position: old.at.pack.into(), item: old.at.item, last_height: old.last_height, entries: old.entries }
 }
 
 /// An item of a dropped pack.
@@ -269,19 +275,40 @@ impl Snapshot {
         self.below().map_or(Ok(None), |floor| Ok(floor.eras.heads(part)?))
     }
 
-    /// Visits a lane's dropped runs in order, as far as they have an entry at one of these heights.
-    fn visit_old(&self, part: &str, heights: RangeInclusive<Height>, mut visit: impl FnMut(&BookRun)) -> Result<()> {
+    /// Gives `visit` a lane's dropped runs in order, as far as they have an entry at one of these heights. It loads none.
+    pub(crate) fn list_old(
+        &self,
+        part: &str,
+        heights: RangeInclusive<Height>,
+        mut visit: impl FnMut(&ListedRun) -> Result<()>,
+    ) -> Result<()> {
         let Some(floor) = self.below() else { return Ok(()) };
         let (lowest, highest) = (heights.start().0, heights.end().0);
         if lowest > 0 && self.dropped_ends_of(part, lowest).rules_out(lowest, highest) {
             return Ok(());
         }
-        for old in floor.eras.lane(part, heights.clone())?.runs() {
-            let is_sought = old.run.first_height() <= *heights.end() && old.run.last().height >= *heights.start();
-            if is_sought && self.is_dropped(old.holders_number(), || old.holder().1)? {
-                visit(old);
-            }
-        }
+        let listing = floor.eras.list(part, heights)?;
+        let visits =
+            listing.runs().map(
+                |old @ ListedRun { holder: (writer, tip), .. }| {
+                    if self.is_dropped((*writer, tip.number), || *tip)? { visit(old) } else { Ok(()) }
+                },
+            );
+        gather(visits).map(drop)
+    }
+
+    pub(crate) fn old_last_id(&self, part: &str, listed: &ListedRun) -> Result<EntryId> {
+        Ok(self.floor_over(listed.at.pack)?.eras.last_id(part, listed)?)
+    }
+
+    /// As [`Snapshot::list_old`], with each run loaded. After an error it has visited none.
+    fn visit_old(&self, part: &str, heights: RangeInclusive<Height>, visit: impl FnMut(&BookRun)) -> Result<()> {
+        let (Some(floor), mut places) = (self.below(), Vec::new()) else { return Ok(()) };
+        self.list_old(part, heights, |old| {
+            places.push(old.at);
+            Ok(())
+        })?;
+        floor.eras.load(part, places)?.iter().for_each(visit);
         Ok(())
     }
 
@@ -318,18 +345,28 @@ impl Snapshot {
         Ok(found)
     }
 
-    /// A dropped run of this part. `last` is the page that was read last, and becomes this one's.
-    pub(crate) fn old_run(
+    /// The row of this part's lane that can have a dropped run. `last` is the row that was read last, and becomes that one.
+    pub(crate) fn old_row<'a>(
         &self,
         part: &str,
         at: ItemAt,
-        proofs: Proofs,
-        last: &mut Option<Page>,
-    ) -> Result<Option<BookRun>> {
-        let known = last.as_ref().and_then(|page| page.run(part, at));
-        if known.is_none_or(|old| proofs == Proofs::With && old.proof.is_none()) {
-            *last = self.floor_over(at.pack)?.eras.page(part, at, proofs)?;
+        last: &'a mut Option<OpenRow>,
+    ) -> Result<Option<&'a OpenRow>> {
+        if last.as_ref().is_none_or(|row| row.listed(at).is_none()) {
+            *last = match self.floor_over(at.pack)?.eras.open_row(part, at).map_err(Error::from) {
+                // A listing can outlast its blocks, which would otherwise be fetched one by one.
+                Err(Error::Cold(cold)) => {
+                    return Err(Error::Cold(
+                        cold.and(self.touch_lanes([part]).err().and_then(|it| it.into_cold().ok())),
+                    ));
+                }
+                opened => opened?,
+            };
         }
-        Ok(last.as_ref().and_then(|page| page.run(part, at).cloned()))
+        Ok(last.as_ref())
+    }
+
+    pub(crate) fn old_frame(&self, part: &str, at: ItemAt) -> Result<Option<StoredFrame>> {
+        Ok(self.floor_over(at.pack)?.eras.stored_frame(part, at)?)
     }
 }

@@ -1,11 +1,11 @@
 //! Finding and loading runs.
 
-use crate::floor::place_of;
+use crate::floor::{listed_place, place_of};
 use crate::index::{ALL_NUMBERS, Keys, Row, Topic};
 use crate::{Error, LogPosition, Lookup, Result, Snapshot};
 use foldhash::HashSet;
 use std::collections::BTreeMap;
-use twinlaw_archive::{BookRun, ItemAt, Proofs};
+use twinlaw_archive::{BookRun, ItemAt};
 use twinlaw_history::{Frame, Height, Position, Proof, Run, limits};
 
 const MAX_ABSENT_ENTRIES: usize = 4096;
@@ -62,23 +62,34 @@ impl Snapshot {
     ///
     /// Position 0 is the start of history, and so takes in what is below the floor. A position in the dropped log is an error.
     pub fn lane(&self, part: &str, after: LogPosition) -> Result<Vec<RunPlace>> {
-        self.list_lane(part, after, |place, _| place)
+        self.list_lane(part, after, |_| false, |place, _| place)
     }
 
-    /// The same, with `make` given each place and its run's print.
-    fn list_lane<T>(&self, part: &str, after: LogPosition, make: impl Fn(RunPlace, u64) -> T) -> Result<Vec<T>> {
+    /// The same, with `make` given each place and the [print](Keys::print) of its run's last id. A dropped run may have to be loaded
+    /// for that, so it has a print only if its last height `is_compared`.
+    fn list_lane<T>(
+        &self,
+        part: &str,
+        after: LogPosition,
+        is_compared: impl Fn(Height) -> bool,
+        make: impl Fn(RunPlace, Option<u64>) -> T,
+    ) -> Result<Vec<T>> {
         let mut listed = Vec::new();
         if after < self.floor_position() {
             if after > LogPosition(0) {
                 return Err(Error::BelowFloor(after));
             }
-            let is_after = |place: &RunPlace| after == LogPosition(0) || place.position >= after;
-            self.visit_old_lane(part, |old| {
-                listed.extend(Some(place_of(old)).filter(is_after).map(|it| make(it, self.keys().print_of(&old.run))));
+            self.list_old(part, Height(0)..=Height(u64::MAX), |old| {
+                let place = listed_place(old);
+                if after == LogPosition(0) || place.position >= after {
+                    let id = is_compared(old.last_height).then(|| self.old_last_id(part, old)).transpose()?;
+                    listed.push(make(place, id.map(|id| self.keys().print(&id.0))));
+                }
+                Ok(())
             })?;
         }
         let rows = self.rows(Topic::Run, part.as_bytes(), ALL_NUMBERS, after)?;
-        listed.extend(rows.iter().map(|row| make(RunPlace::of(row), row.print())));
+        listed.extend(rows.iter().map(|row| make(RunPlace::of(row), Some(Keys::id_print(row.print())))));
         Ok(listed)
     }
 
@@ -99,7 +110,7 @@ impl Snapshot {
     /// As [`Snapshot::lane`] from the start, with only the first place of a run that is in the log twice.
     pub fn distinct_lane(&self, part: &str) -> Result<Vec<RunPlace>> {
         let (runs, mut seen) =
-            (self.list_lane(part, LogPosition(0), |place, print| (place, print))?, HashSet::default());
+            (self.list_lane(part, LogPosition(0), |_| true, |place, print| (place, print))?, HashSet::default());
         Ok(runs.iter().filter(|(place, print)| seen.insert((place.last_height, *print))).map(|it| it.0).collect())
     }
 
@@ -107,7 +118,8 @@ impl Snapshot {
     /// `theirs` (ascending) has them. An entry has an ancestor at every lower height. So while the lane has one entry at each
     /// height, whoever holds one holds all below it.
     pub fn lane_beyond(&self, part: &str, theirs: &[Position]) -> Result<Vec<RunPlace>> {
-        let runs = self.list_lane(part, LogPosition(0), |place, print| (place, print))?;
+        let is_stated = |height| theirs.binary_search_by_key(&height, |held| held.height).is_ok();
+        let runs = self.list_lane(part, LogPosition(0), is_stated, |place, print| (place, print))?;
         let top = theirs.last().map_or(0, |held| held.height.0);
         let mut rising: Vec<_> = runs.iter().filter(|(place, _)| place.first_height() <= top).collect();
         rising.sort_unstable_by_key(|(place, _)| place.first_height());
@@ -118,7 +130,7 @@ impl Snapshot {
             }
             let level = &theirs[theirs.partition_point(|held| held.height < last_height)..];
             let mut level = level.iter().take_while(|held| held.height == last_height);
-            if level.any(|held| Keys::same_id(print, self.keys().print(&held.id.0))) {
+            if level.any(|held| print == Some(self.keys().print(&held.id.0))) {
                 shared_height = last_height;
             }
         }
@@ -141,13 +153,11 @@ impl Snapshot {
 
     /// As [`Snapshot::load`], each with its [`Snapshot::proof`].
     pub fn load_proven(&self, part: &str, places: &[RunPlace]) -> Result<Vec<(Run, Option<Proof>)>> {
-        let (mut runs, mut page) = (Vec::with_capacity(places.len()), None);
+        let (mut runs, mut reader) = (Vec::with_capacity(places.len()), self.run_reader());
         for place in places {
-            if let Some(at) = place.archived() {
-                runs.extend(
-                    self.old_run(part, at, Proofs::With, &mut page)?
-                        .map(|old| (old.run, old.proof.map(|proof| *proof))),
-                );
+            if place.archived().is_some() {
+                let proof = reader.proof(part, place)?;
+                runs.extend(reader.run(part, place)?.map(|run| (run, proof)));
                 continue;
             }
             // In this order the pack is read once.

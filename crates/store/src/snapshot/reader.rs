@@ -1,11 +1,11 @@
 //! Reading many runs and their proofs, one after another.
 
-use crate::floor::place_of;
+use crate::floor::listed_place;
 use crate::index::{Keys, Topic};
 use crate::packs::Opened;
 use crate::{LogPosition, Result, RunPlace, Snapshot};
 use std::sync::Arc;
-use twinlaw_archive::{BookRun, Page, Proofs};
+use twinlaw_archive::{ItemAt, ListedRun, OpenRow, Proofs};
 use twinlaw_history::{Frame, Position, Proof, Run, Tip, WriterId};
 
 /// It keeps the last frame, so the runs and proofs of one tick take one read of the log.
@@ -15,7 +15,7 @@ pub struct RunReader<'a> {
     /// The last whose head a proof needed.
     pack: Option<Arc<Opened>>,
     /// The last that a run below the floor was in.
-    page: Option<Page>,
+    row: Option<OpenRow>,
 }
 
 impl RunReader<'_> {
@@ -30,11 +30,21 @@ impl RunReader<'_> {
         Ok(&self.last.insert(last).1)
     }
 
+    fn old<T>(
+        &mut self,
+        part: &str,
+        at: ItemAt,
+        read: impl FnOnce(&OpenRow) -> twinlaw_archive::Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        Ok(self.snapshot.old_row(part, at, &mut self.row)?.map_or(Ok(None), read)?)
+    }
+
     /// None if the run is about another part whose name has the same hash.
     pub fn run(&mut self, part: &str, place: &RunPlace) -> Result<Option<Run>> {
         let snapshot = self.snapshot;
         if let Some(at) = place.archived() {
-            return Ok(snapshot.old_run(part, at, Proofs::Without, &mut self.page)?.map(|old| old.run));
+            let old = self.old(part, at, |row| row.run(at, Proofs::Without))?;
+            return Ok(old.map(|old| old.run).filter(|run| run.part() == part));
         }
         Ok(Some(snapshot.run_in(self.frame(place)?, place)?).filter(|run| run.part() == part))
     }
@@ -42,8 +52,7 @@ impl RunReader<'_> {
     /// As [`RunReader::run`], but quicker for a run that is only passed on. The log's checksums are its only check here.
     pub fn run_to_send(&mut self, part: &str, place: &RunPlace) -> Result<Option<Run>> {
         if let Some(at) = place.archived() {
-            // Its proof is asked for next.
-            return Ok(self.snapshot.old_run(part, at, Proofs::With, &mut self.page)?.map(|old| old.run));
+            return Ok(self.old(part, at, |row| row.run_to_send(at))?.filter(|run| run.part() == part));
         }
         let run = self.frame(place)?.own_run(place.item, place.entries);
         match run.filter(|run| run.last().height == place.last_height && run.part() == part) {
@@ -55,7 +64,7 @@ impl RunReader<'_> {
     /// The seal of the pack that a run of this part is in, unless that is unsealed.
     pub fn holder(&mut self, part: &str, place: &RunPlace) -> Result<Option<(WriterId, Tip)>> {
         match place.archived() {
-            Some(at) => Ok(self.snapshot.old_run(part, at, Proofs::Without, &mut self.page)?.map(|old| old.holder())),
+            Some(at) => self.old(part, at, |row| Ok(row.listed(at).map(|old| old.holder))),
             None => Ok(self.snapshot.seal_at(place.position)?.map(|seal| (seal.writer, seal.tip()))),
         }
     }
@@ -64,7 +73,7 @@ impl RunReader<'_> {
     pub fn proof(&mut self, part: &str, place: &RunPlace) -> Result<Option<Proof>> {
         let snapshot = self.snapshot;
         if let Some(at) = place.archived() {
-            return Ok(snapshot.old_run(part, at, Proofs::With, &mut self.page)?.and_then(|old| Some(*old.proof?)));
+            return self.old(part, at, |row| row.proof(at));
         }
         if let Some(proof) = self.frame(place)?.proof_in_bare(place.item, snapshot.fleet()) {
             return Ok(Some(proof));
@@ -89,7 +98,7 @@ impl Snapshot {
     }
 
     pub fn run_reader(&self) -> RunReader<'_> {
-        RunReader { snapshot: self, last: None, pack: None, page: None }
+        RunReader { snapshot: self, last: None, pack: None, row: None }
     }
 
     /// The run that ends with an entry, from the index alone unless it is below the floor.
@@ -97,9 +106,13 @@ impl Snapshot {
         let (height, print) = (entry.height.0, self.keys().print(&entry.id.0));
         let level = self.rows(Topic::Run, part.as_bytes(), height..=height, LogPosition(0))?;
         let mut found = level.iter().find(|row| Keys::same_id(row.print(), print)).map(RunPlace::of);
-        if found.is_none() {
-            let note = |old: &BookRun| found = found.or((old.run.last() == entry).then(|| place_of(old)));
-            self.visit_old_at(part, [entry.height].into_iter(), note)?;
+        if found.is_none() && self.floor.is_some() && self.dropped_ends_of(part, height).has_end(entry) != Some(false) {
+            self.list_old(part, entry.height..=entry.height, |old: &ListedRun| {
+                if found.is_none() && old.last_height == entry.height && self.old_last_id(part, old)? == entry.id {
+                    found = Some(listed_place(old));
+                }
+                Ok(())
+            })?;
         }
         Ok(found)
     }

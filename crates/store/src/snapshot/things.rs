@@ -65,6 +65,11 @@ impl Snapshot {
         self.blob(self.plan_at(id)?)
     }
 
+    /// Cold until [`Snapshot::plan`] can be read. It does not decode the plan.
+    pub fn touch_plan(&self, id: PlanId) -> Result<()> {
+        self.plan_at(id)?.and_then(|(position, _)| position.archived()).map_or(Ok(()), |at| self.old_pack(at).map(drop))
+    }
+
     /// The runs of `writer` that plants have adopted, in log order, each with its proof if it has one.
     pub fn adopted(&self, writer: WriterId) -> Result<Vec<(Run, Option<Box<Proof>>)>> {
         let mut runs = Vec::new();

@@ -16,12 +16,16 @@ use twinlaw_store::Rise;
 /// Past this many eras, a plant heeds no word of another, and so reads that era itself.
 const HEARD_MAX: usize = 4_096;
 
+/// The longest that a rise waits for a moment at which no work list is being answered.
+const LISTS_WAIT_MS: u64 = 2_000;
+const LISTS_LOOK_MS: u64 = 5;
+
 enum Step {
     /// A job has the drop.
     Working,
     /// The drop is between two jobs, or other plants are reading each era that it still needs.
     Waiting(Box<PlannedDrop>),
-    /// The floor rises once no round is reading the log.
+    /// The floor rises once no round is reading the log, and if possible no answer to a work list.
     Ready(Box<Rise>),
     Rising,
 }
@@ -96,6 +100,7 @@ impl PlantCore {
     pub(super) fn advance_drop(&mut self, eras: &mut Eras) {
         let (now_ms, class, drops) = (self.now.steady_ms, self.class_for(eras), &mut eras.drops);
         drops.heard.retain(|_, heard| now_ms < heard.until_ms);
+        let spares_a_list = self.exchange.is_answering_a_list() && now_ms < drops.since_ms + LISTS_WAIT_MS;
         let step = match drops.step.take() {
             Some(Step::Waiting(planned)) if planned.unsecured.is_empty() => {
                 let then = |core: &mut PlantCore, rise: Result<Option<Rise>>| {
@@ -109,6 +114,10 @@ impl PlantCore {
                     Some(next) => self.secure_for_drop(class, planned, next),
                     None => Step::Waiting(planned),
                 }
+            }
+            Some(Step::Ready(rise)) if spares_a_list => {
+                eras.due_ms = eras.due_ms.min(now_ms + LISTS_LOOK_MS);
+                return drops.step = Some(Step::Ready(rise));
             }
             Some(Step::Ready(rise)) if eras.tender.is_some() => {
                 // It takes the commit lock, so it must not wait for the processor.
@@ -147,9 +156,9 @@ impl PlantCore {
 
     /// With no next step the drop has ended.
     fn on_drop_step(&mut self, next: Result<Option<Step>>) {
-        let eras = self.stirred_eras();
+        let (now_ms, eras) = (self.now.steady_ms, self.stirred_eras());
         match next {
-            Ok(Some(step)) => eras.drops.step = Some(step),
+            Ok(Some(step)) => (eras.drops.step, eras.drops.since_ms) = (Some(step), now_ms),
             ended => (eras.drops.step, eras.drops.problem) = (None, ended.err().map(|error| error.to_string())),
         }
     }

@@ -266,8 +266,9 @@ impl LaneAnswer {
                     packs.entry(place.position).or_insert(Met { only_lane: Some(batch.len()), items: 0..0 });
                 shared_packs += usize::from(only_lane.take_if(|only| *only != batch.len()).is_some());
                 *items = if items.end == place.item { items.start } else { place.item }..place.item + 1;
-                let is_sliced =
-                    has_packs && items.len() > SLICE_RUNS_MIN && place.position >= self.snapshot.floor_position();
+                // Of the archive's packs only shifts are sliced, and a plant's run has two entries at most.
+                let may_be_sliced = place.position >= self.snapshot.floor_position() || place.entries > 2;
+                let is_sliced = has_packs && items.len() > SLICE_RUNS_MIN && may_be_sliced;
                 if !is_sliced || items.len().is_multiple_of(SLICED_ONE_IN) {
                     (runs, entries) = (runs + 1, entries + place.entries as usize);
                 }

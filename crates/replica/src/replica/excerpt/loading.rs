@@ -72,9 +72,10 @@ impl Loading {
         let is_lacked = |(place, lane): &&(RunPlace, usize)| {
             tops[*lane].is_none_or(|top| top.0.saturating_add(place.entries.into()) <= place.last_height.0)
         };
-        let lacked = Vec::from_iter(self.places.iter().filter(is_lacked).map(|(place, _)| *place));
+        let named = |(place, lane): &(RunPlace, usize)| (*place, self.wanted[*lane].request.part.as_str());
+        let lacked = Vec::from_iter(self.places.iter().filter(is_lacked).map(named));
         let mut slices = Vec::new();
-        for neighbours in lacked.chunk_by(|a, b| (a.position, a.item + 1) == (b.position, b.item)) {
+        for neighbours in lacked.chunk_by(|(a, _), (b, _)| (a.position, a.item + 1) == (b.position, b.item)) {
             if neighbours.len() >= SLICE_RUNS_MIN {
                 slices.extend(snapshot.slices(neighbours, BODY_BYTES_MAX)?);
             }
