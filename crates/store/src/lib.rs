@@ -46,7 +46,7 @@ pub use photo_files::{PhotoFiles, PhotoNews};
 pub use position::LogPosition;
 pub use shelf::{Shelf, Shelved};
 pub use snapshot::{
-    Changes, Cursor, LoggedPack, NotACursor, RunPlace, RunReader, SLICE_RUNS_MIN, Slice, Snapshot, Witnessed,
+    Changes, Cursor, LoggedPack, NotACursor, RunName, RunPlace, RunReader, SLICE_RUNS_MIN, Slice, Snapshot, Witnessed,
 };
 pub use store::Store;
 pub use successor::{MergePause, Successor};

@@ -318,6 +318,65 @@ fn a_tablet_that_has_most_of_a_long_forked_lane_gets_the_archived_runs_that_it_l
 }
 
 #[test]
+fn a_busy_lanes_blocks_outlast_a_drop_that_puts_its_runs_in_another_order() {
+    let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+    let [plant, writer] = [(); 2].map(|()| archiving(&site, &archive));
+    let order = |plant: &Replica, count| tick(plant, (0..count).map(|_| site.order(&[release("A")])).collect());
+    for _ in 0..7 {
+        [&plant, &writer].into_iter().for_each(|plant| _ = order(plant, 100));
+        send(&plant, &writer);
+        send(&writer, &plant);
+    }
+    let asked = requests(&site.tablet(), &["A"]);
+    let serve = |kept: &[twinlaw_exchange::Kept]| answer(&plant, &plant.store().snapshot(), &asked, kept).unwrap();
+    serve(&[]);
+    assert!(drop_all(&plant, &archive, &next_era(&writer, &archive)));
+    for _ in 0..30 {
+        decide(&plant, &archive, &format!("later-{}", site.next()), &[release("A")]);
+    }
+    let expected = warm(&plant, &archive, || plant.reading("A", &At::Latest));
+
+    let mut again = LaneAnswer::new(plant.store().snapshot(), asked.clone(), Vec::new()).unwrap().unwrap();
+    let step = again.step(&plant).unwrap();
+    assert!(step.is_last, "1,430 runs take three steps, unless their blocks are kept");
+    // The download may break after any chunk.
+    for come in 0..=step.chunks.len() {
+        let (reader, peer) = (site.tablet(), plant.identity().id());
+        IncomingLanes::new(&reader, peer, 7).take(&reader, &step.chunks[..come]).unwrap();
+        let mut incoming = IncomingLanes::new(&reader, peer, 7);
+        incoming.take(&reader, &serve(incoming.kept())).unwrap();
+        admit(&reader, Arc::new(incoming.finish(&reader).unwrap().unwrap()));
+        assert_eq!((reader.entries(), reader.reading("A", &At::Latest).unwrap()), (2 * 1_430, expected.clone()));
+        assert_sound(&reader);
+    }
+}
+
+#[test]
+fn a_dropped_lot_comes_in_slices_of_its_shift() {
+    let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+    let (plant, writer, reader) = (archiving(&site, &archive), site.tablet(), site.tablet());
+    let lot = Vec::from_iter((0..300).map(|serial| format!("P{serial:03}")));
+    tick(&plant, lot.iter().map(|part| site.order(&[revise(part)])).collect());
+    fetch(&writer, &plant, &Vec::from_iter(lot.iter().map(String::as_str)));
+    record(&writer, &Vec::from_iter(lot.iter().flat_map(|part| ["1.5", "2", "3"].map(|value| measure(part, value)))));
+    send(&writer, &plant);
+    site.accept(&plant, &[hold("P100", "H")]);
+    let list = Vec::from_iter(lot[40..150].iter().chain(&lot[151..290]).map(String::as_str));
+    let expected = Vec::from_iter(list.iter().map(|part| read(&plant, part)));
+    archive_and_drop(&plant, &archive);
+
+    warm(&plant, &archive, || plant.touch_lanes(&plant.store().snapshot(), list.iter().copied()));
+    let chunks = answer(&plant, &plant.store().snapshot(), &requests(&reader, &list), &[]).unwrap();
+    let suffix = take_in(&reader, &plant, &chunks).unwrap();
+    let slices = suffix.spool().packs().filter(|pack| pack.as_ref().unwrap()[0] == twinlaw_history::SLICE_MARK);
+    assert_eq!(slices.count(), 2, "one on each side of the gap");
+    admit(&reader, suffix);
+    assert_eq!(reader.store().snapshot().all_parts().unwrap(), list);
+    assert_eq!(Vec::from_iter(list.iter().map(|part| read(&reader, part))), expected);
+    assert_sound(&reader);
+}
+
+#[test]
 fn the_feed_gives_the_parts_of_rival_eras_after_a_leap() {
     for is_within_a_pass in [false, true] {
         let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));

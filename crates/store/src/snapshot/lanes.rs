@@ -24,6 +24,13 @@ pub struct RunPlace {
     pub entries: u32,
 }
 
+/// Tells a run from the others of its lane. Unlike its place, it stays the same when the run is dropped.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct RunName {
+    last_height: Height,
+    print: u64,
+}
+
 /// Whether a run has the height of one of these ascending entries before its end.
 pub(crate) fn spans(run: &Row, sought: &[Position]) -> bool {
     let first = sought.get(sought.partition_point(|entry| entry.height.0 < run.first_height()));
@@ -107,11 +114,14 @@ impl Snapshot {
         Lookup::of(self.lane(part, LogPosition(0)), |places| !places.is_empty())
     }
 
-    /// As [`Snapshot::lane`] from the start, with only the first place of a run that is in the log twice.
-    pub fn distinct_lane(&self, part: &str) -> Result<Vec<RunPlace>> {
-        let (runs, mut seen) =
-            (self.list_lane(part, LogPosition(0), |_| true, |place, print| (place, print))?, HashSet::default());
-        Ok(runs.iter().filter(|(place, print)| seen.insert((place.last_height, *print))).map(|it| it.0).collect())
+    /// As [`Snapshot::lane`], with only the first place of a run that is in the log twice.
+    pub fn distinct_lane(&self, part: &str, after: LogPosition) -> Result<Vec<(RunPlace, RunName)>> {
+        let named = |place: RunPlace, print: Option<u64>| {
+            (place, RunName { last_height: place.last_height, print: print.expect("each run is compared") })
+        };
+        let (mut runs, mut seen) = (self.list_lane(part, after, |_| true, named)?, HashSet::default());
+        runs.retain(|(_, name)| seen.insert(*name));
+        Ok(runs)
     }
 
     /// As [`Snapshot::lane`] from the start, less the first runs as far as the index alone shows that a holder of

@@ -12,7 +12,7 @@ mod things;
 
 pub use chains::LoggedPack;
 pub use feed::{Changes, Cursor, NotACursor};
-pub use lanes::RunPlace;
+pub use lanes::{RunName, RunPlace};
 pub(crate) use lanes::{inside, spans};
 pub(crate) use photos::ARCHIVED_PHOTO;
 pub use reader::RunReader;

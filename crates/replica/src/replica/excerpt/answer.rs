@@ -188,9 +188,7 @@ impl LaneAnswer {
     }
 
     fn busy(&self, replica: &Replica, lane: Wanted, index: Option<usize>) -> Result<Work> {
-        // Runs that came again after each break could keep a download from ever getting further.
-        let may_repeat = self.kept.is_empty() || lane.request.after == LogPosition::default();
-        Ok(Work::Busy(BusyLane::new(replica, &self.snapshot, lane, may_repeat)?, index))
+        Ok(Work::Busy(BusyLane::new(replica, &self.snapshot, lane, !self.kept.is_empty())?, index))
     }
 
     fn find_ready(&self, replica: &Replica) -> Vec<usize> {
@@ -337,10 +335,13 @@ impl LaneAnswer {
         let mut blocks = Vec::new();
         let progress = lane.advance(replica, &self.snapshot, units, &mut blocks)?;
         let part = &lane.wanted.request.part;
-        for (body, through) in blocks.iter().flat_map(|block| block.iter()) {
-            let alone =
-                |_| Mark::Lane { cursor: cursor_of(&self.snapshot), part: part.clone(), through: spot(through) };
-            let mark = index.map(alone).or_else(|| self.mark(part, part, Some(through)));
+        for (body, through) in blocks.iter().flat_map(|block| lane.bodies(block)) {
+            let mark = through.as_ref().and_then(|through| match index {
+                Some(_) => {
+                    Some(Mark::Lane { cursor: cursor_of(&self.snapshot), part: part.clone(), through: spot(through) })
+                }
+                None => self.mark(part, part, Some(through)),
+            });
             self.sender.send(replica, &self.snapshot, body, false, mark, &mut step.chunks)?;
         }
         Ok(match (progress, index) {

@@ -1,6 +1,6 @@
 //! Finding or making the [blocks](super::blocks) of one busy lane: for an answer, or before any tablet asks.
 
-use super::blocks::{BLOCK_RUNS, Block, Blocks, END_RUNS_MIN, LATER_RUNS, Setting, Span};
+use super::blocks::{BLOCK_RUNS, BUSY_RUNS, Block, Blocks, END_RUNS_MIN, LATER_RUNS, Named, Setting, Span};
 use super::chunk::Cutter;
 use super::loading::Loading;
 use super::wanted::Wanted;
@@ -9,7 +9,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use twinlaw_exchange::LaneRequest;
 use twinlaw_history::Run;
-use twinlaw_store::{RunPlace, Snapshot};
+use twinlaw_history::compact::Body;
+use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
 /// Up to one run in this many of a block or an end is sent though it is not wanted.
 const SPARE_ONE_IN: usize = 8;
@@ -26,15 +27,24 @@ struct Stretch {
     span: Option<Span>,
 }
 
+/// A body, and the place up to which all wanted runs have come by its end, if there is one.
+pub(super) type Sent<'a> = (&'a Body, Option<RunPlace>);
+
+/// A block, with the index of its first run among those that are sent.
+pub(super) type Made = (usize, Block);
+
 /// Blocks that are kept are sent at once. A gap between them is made from its end backwards, so that each run is read once.
 pub(super) struct BusyLane {
     pub wanted: Wanted,
+    /// In the order in which they are sent, which is a causal one.
     places: Vec<RunPlace>,
+    /// For each of those, the highest place up to which none is sent later.
+    reached: Vec<Option<RunPlace>>,
     /// Those after the gap.
     stretches: VecDeque<Stretch>,
     /// What is left to make of the gap, and what has been made of it, the last first.
     gap: Vec<Stretch>,
-    made: Vec<Block>,
+    made: Vec<Made>,
     /// The first runs of the stretch that was made last.
     later: Vec<Run>,
     has_sent: bool,
@@ -49,48 +59,60 @@ pub(super) enum Progress {
 }
 
 impl BusyLane {
-    /// With `may_repeat`, a block that is nearly all wanted goes whole. The tablet has the rest, but taking that again
-    /// costs less than making the block anew without it.
-    pub fn new(replica: &Replica, snapshot: &Snapshot, wanted: Wanted, may_repeat: bool) -> Result<BusyLane> {
-        let all = snapshot.distinct_lane(&wanted.request.part)?;
-        let (mut places, mut stretches) = (Vec::with_capacity(wanted.places.len()), VecDeque::new());
-        let (mut rest, setting) = (wanted.places.iter().peekable(), Setting::of(snapshot));
-        let mut add = |range: &[RunPlace]| {
-            let start = places.len();
-            for place in range {
-                while rest.next_if(|next| *next < place).is_some() {}
-                places.extend(rest.next_if_eq(&place).copied());
+    /// A block that is nearly all wanted goes whole. The tablet has the rest, but taking that again costs less than making the
+    /// block anew without it.
+    ///
+    /// An answer that `is_resumed` may break again, and must get further each time. So it sends the runs in the order of their
+    /// places, and repeats none in a lane that it had begun.
+    pub fn new(replica: &Replica, snapshot: &Snapshot, wanted: Wanted, is_resumed: bool) -> Result<BusyLane> {
+        let (part, may_repeat) = (&wanted.request.part, !is_resumed || wanted.request.after == LogPosition::default());
+        let (mut all, handle) = (snapshot.distinct_lane(part, LogPosition::default())?, replica.blocks.handle(part));
+        if !is_resumed {
+            replica.blocks.with(part, &handle, |blocks| blocks.arrange(&mut all, snapshot));
+        }
+        let (mut runs, mut stretches, setting) = (Vec::new(), VecDeque::new(), Setting::of(snapshot));
+        let mut add = |range: &[Named]| {
+            let start = runs.len();
+            runs.extend(range.iter().filter(|(place, _)| wanted.places.binary_search(place).is_ok()));
+            if may_repeat && runs.len() - start + range.len() / SPARE_ONE_IN >= range.len() {
+                runs.truncate(start);
+                runs.extend(range);
             }
-            if may_repeat && places.len() - start + range.len() / SPARE_ONE_IN >= range.len() {
-                places.truncate(start);
-                places.extend(range);
-            }
-            start..places.len()
+            start..runs.len()
         };
         let (in_blocks, end) = all.split_at(runs_in_blocks(&all));
-        for (first, range) in (0..).step_by(BLOCK_RUNS).zip(in_blocks.chunks(BLOCK_RUNS)) {
-            stretches.push_back(Stretch { places: add(range), span: Span::of(&all[first..], setting) });
-        }
+        let ranges = Vec::from_iter(in_blocks.chunks(BLOCK_RUNS).map(&mut add));
         let own = add(end);
+        for (first, places) in (0..).step_by(BLOCK_RUNS).zip(ranges) {
+            let is_whole = runs[places.start..].get(..BUSY_RUNS) == Some(&all[first..first + BUSY_RUNS]);
+            stretches.push_back(Stretch {
+                places,
+                span: is_whole.then(|| Span::of(first, &all[first..], setting)).flatten(),
+            });
+        }
         // An end that has doubled is made again, for the next tablets too.
-        let shared = match replica.kept_of_end(&wanted.request.part, end, setting) {
+        let shared = match handle.lock().kept_of_end(in_blocks.len(), end, setting) {
             _ if own.len() < end.len() => 0,
             kept if 2 * kept >= end.len() => kept,
             _ => end.len(),
         };
-        stretches
-            .push_back(Stretch { places: own.start..own.start + shared, span: Span::of_end(&end[..shared], setting) });
+        let span = Span::of_end(in_blocks.len(), &end[..shared], setting);
+        stretches.push_back(Stretch { places: own.start..own.start + shared, span });
         stretches.push_back(Stretch { places: own.start + shared..own.end, span: None });
-        stretches.retain_mut(|Stretch { places: own, span }| {
-            span.take_if(|span| !span.is_end() && Span::of(&places[own.start..], setting) != Some(*span));
-            own.start < own.end
-        });
-        Ok(BusyLane::of(wanted, places, stretches))
+        stretches.retain(|stretch| !stretch.places.is_empty());
+        Ok(BusyLane::of(wanted, &runs, stretches))
     }
 
-    fn of(wanted: Wanted, places: Vec<RunPlace>, stretches: VecDeque<Stretch>) -> BusyLane {
+    fn of(wanted: Wanted, runs: &[Named], stretches: VecDeque<Stretch>) -> BusyLane {
+        let places = Vec::from_iter(runs.iter().map(|(place, _)| *place));
         let (gap, made, later, has_sent, cutter) = Default::default();
-        BusyLane { wanted, places, stretches, gap, made, later, has_sent, cutter }
+        BusyLane { wanted, reached: reached(&places), places, stretches, gap, made, later, has_sent, cutter }
+    }
+
+    pub fn bodies<'a>(&'a self, (first, block): &'a Made) -> impl Iterator<Item = Sent<'a>> {
+        block
+            .iter()
+            .map(move |(body, count)| (body, (first + count).checked_sub(1).and_then(|last| self.reached[last])))
     }
 
     /// Whether it has blocks that it cannot send yet.
@@ -104,7 +126,7 @@ impl BusyLane {
         replica: &Replica,
         snapshot: &Snapshot,
         units: &mut usize,
-        out: &mut Vec<Block>,
+        out: &mut Vec<Made>,
     ) -> Result<Progress> {
         let (cache, part) = (&replica.blocks, self.wanted.request.part.clone());
         let handle = cache.handle(&part);
@@ -112,7 +134,7 @@ impl BusyLane {
         while *units > 0 {
             if let Some(Stretch { places, span }) = self.gap.pop() {
                 *units = units.saturating_sub(places.len());
-                let Some(block) = self.make(snapshot, places, span.is_some_and(|span| span.is_end()))? else {
+                let Some(block) = self.make(snapshot, places.clone(), span.is_some_and(|span| span.is_end()))? else {
                     if !self.has_sent {
                         return Ok(Progress::Unproven);
                     }
@@ -121,11 +143,10 @@ impl BusyLane {
                     return Err(Error::new(Code::Deferred, format!("a proof in the lane of {part:?} is not held")));
                 };
                 span.into_iter().for_each(|span| cache.with(&part, &handle, |blocks| blocks.keep(span, &block)));
-                self.made.push(block);
+                self.made.push((places.start, block));
             } else if let Some(block) = self.stretches.front().and_then(kept) {
-                self.stretches.pop_front();
                 *units = units.saturating_sub(KEPT_BLOCK_UNITS);
-                self.made.push(block);
+                self.made.extend(self.stretches.pop_front().map(|stretch| (stretch.places.start, block)));
             } else if let Some(first) = self.stretches.pop_front() {
                 self.later.clear();
                 self.gap.push(first);
@@ -151,8 +172,9 @@ impl BusyLane {
             let runs = after.iter().take(LATER_RUNS).filter_map(|place| reader.run_to_send(&part, place).transpose());
             later = runs.collect::<Result<_, _>>()?;
         }
-        let wanted =
-            Wanted { request: LaneRequest { part, ..LaneRequest::default() }, places: self.places[own].to_vec() };
+        let mut places = self.places[own.clone()].to_vec();
+        places.sort_unstable();
+        let wanted = Wanted { request: LaneRequest { part, ..LaneRequest::default() }, places };
         let lane = Loading::before(wanted, later).finish(snapshot, &BTreeSet::new())?.pop();
         let Some((_, Some(loaded))) = lane else { return Ok(None) };
         let ((places, runs), mut bodies, mut done): ((Vec<_>, Vec<_>), _, _) =
@@ -160,52 +182,88 @@ impl BusyLane {
         while done < runs.len() {
             let (body, count) = self.cutter.cut(&runs[done..]);
             done += count;
-            bodies.push((body, places[done - 1]));
+            let has_come = |place: &&RunPlace| places.get(done).is_none_or(|next| *place < next);
+            bodies.push((body, self.places[own.clone()].iter().take_while(has_come).count()));
         }
-        self.later = runs.into_iter().take(LATER_RUNS).map(|(run, _)| run).collect();
+        let first = self.places[own].iter().take(LATER_RUNS).filter_map(|place| places.binary_search(place).ok());
+        self.later = first.map(|index| runs[index].0.clone()).collect();
         Ok(Some(bodies.into()))
     }
 }
 
-fn runs_in_blocks(places: &[RunPlace]) -> usize {
-    places.len().saturating_sub(LATER_RUNS) / BLOCK_RUNS * BLOCK_RUNS
+fn runs_in_blocks(runs: &[Named]) -> usize {
+    runs.len().saturating_sub(LATER_RUNS) / BLOCK_RUNS * BLOCK_RUNS
+}
+
+/// For each of these places, the highest among it and the earlier ones that is below all the later ones.
+fn reached(places: &[RunPlace]) -> Vec<Option<RunPlace>> {
+    let mut ascending = places.to_vec();
+    ascending.sort();
+    let mut reached = Vec::with_capacity(places.len());
+    for place in places.iter().rev() {
+        reached.push(ascending.last().copied());
+        while ascending.pop_if(|last| *last >= *place).is_some() {}
+    }
+    reached.reverse();
+    reached
 }
 
 impl Replica {
-    fn kept_of_end(&self, part: &str, end: &[RunPlace], setting: Setting) -> usize {
-        self.blocks.peek(part).map_or(0, |blocks| blocks.lock().kept_of_end(end, setting))
-    }
-
-    /// Makes the newest blocks of a lane, if it is busy, so that no tablet has to wait for that. Once it has made one, it
-    /// looks only at the runs after it. It makes the end only `with_end`, since that is soon out of date.
+    /// Makes the newest blocks of a lane, if it is busy, so that no tablet has to wait for that. It then looks only at the runs
+    /// after those. It makes the end only `with_end`, since that is soon out of date.
     pub fn prepare_lane(&self, part: &str, with_end: bool) -> Result<()> {
-        let snapshot = self.store.snapshot();
-        let mut places = match self.blocks.peek(part).and_then(|blocks| blocks.lock().next(&snapshot)) {
-            Some(next) => {
-                let mut places = snapshot.lane(part, next.position)?;
-                places.retain(|place| *place >= next);
-                places
+        // Most parts come up once, and the archive is not to be asked for those.
+        let (snapshot, known) = (self.store.snapshot(), self.blocks.peek(part));
+        if known.is_none() && snapshot.lane(part, snapshot.floor_position())?.len() < END_RUNS_MIN {
+            return Ok(());
+        }
+        let next = known.as_ref().and_then(|blocks| blocks.lock().next(&snapshot));
+        let (first, after) = next.map_or((0, LogPosition::default()), |(first, place)| (first, place.position));
+        let (mut runs, handle) = (snapshot.distinct_lane(part, after)?, self.blocks.handle(part));
+        runs.retain(|(place, _)| next.is_none_or(|(_, start)| *place >= start));
+        self.blocks.with(part, &handle, |blocks| {
+            if next.is_none() {
+                blocks.arrange(&mut runs, &snapshot);
             }
-            None if snapshot.lane(part, Default::default())?.len() < END_RUNS_MIN => return Ok(()),
-            None => snapshot.distinct_lane(part)?,
-        };
-        places.drain(..runs_in_blocks(&places).saturating_sub(PREPARED_BLOCKS_MAX * BLOCK_RUNS));
-        let setting = Setting::of(&snapshot);
-        let block = |first| {
-            let span = Span::of(places.get(first..)?, setting)?;
-            Some(Stretch { places: first..first + BLOCK_RUNS, span: Some(span) })
+            blocks.follow((first, &runs), runs_in_blocks(&runs), &snapshot);
+        });
+        let passed = runs_in_blocks(&runs).saturating_sub(PREPARED_BLOCKS_MAX * BLOCK_RUNS);
+        let (first, runs, setting) = (first + passed, &runs[passed..], Setting::of(&snapshot));
+        let block = |index| {
+            let span = Span::of(first + index, runs.get(index..)?, setting)?;
+            Some(Stretch { places: index..index + BLOCK_RUNS, span: Some(span) })
         };
         let mut stretches: VecDeque<_> = (0..).step_by(BLOCK_RUNS).map_while(block).collect();
-        let end = runs_in_blocks(&places)..places.len();
-        if with_end && end.len() >= self.kept_of_end(part, &places[end.clone()], setting) + END_RUNS_MIN {
-            stretches.push_back(Stretch { span: Span::of_end(&places[end.clone()], setting), places: end });
+        let end = runs_in_blocks(runs)..runs.len();
+        let kept = handle.lock().kept_of_end(first + end.start, &runs[end.clone()], setting);
+        if with_end && end.len() >= kept + END_RUNS_MIN {
+            stretches
+                .push_back(Stretch { span: Span::of_end(first + end.start, &runs[end.clone()], setting), places: end });
         }
-        if stretches.is_empty() || places.iter().map(|it| u64::from(it.entries)).sum::<u64>() > PREPARED_ENTRIES_MAX {
+        if stretches.is_empty() || runs.iter().map(|(it, _)| u64::from(it.entries)).sum::<u64>() > PREPARED_ENTRIES_MAX
+        {
             return Ok(());
         }
         let wanted =
             Wanted { request: LaneRequest { part: part.to_owned(), ..LaneRequest::default() }, places: vec![] };
-        let (mut lane, mut units) = (BusyLane::of(wanted, places, stretches), usize::MAX);
+        let (mut lane, mut units) = (BusyLane::of(wanted, runs, stretches), usize::MAX);
         lane.advance(self, &snapshot.for_one_pass(), &mut units, &mut Vec::new()).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mark_covers_all_that_has_come_below_the_lowest_run_that_has_not() {
+        for seed in 0..200 {
+            let mut places = Vec::from_iter((0..seed % 12).map(|item| RunPlace { item, ..RunPlace::default() }));
+            fastrand::Rng::with_seed(seed.into()).shuffle(&mut places);
+            for (index, reached) in reached(&places).into_iter().enumerate() {
+                let (sent, later) = places.split_at(index + 1);
+                assert_eq!(reached, sent.iter().copied().filter(|it| later.iter().all(|other| it < other)).max());
+            }
+        }
     }
 }

@@ -19,14 +19,20 @@ impl Wanted {
     /// It asks the index. Only a long lane of which the peer may have much is loaded for this.
     pub fn find(replica: &Replica, snapshot: &Snapshot, request: LaneRequest) -> Result<Wanted> {
         let LaneRequest { part, after, theirs } = &request;
-        let mut places = match *after == LogPosition::default() && !theirs.is_empty() {
+        let places = match *after == LogPosition::default() && !theirs.is_empty() {
             true => snapshot.lane_beyond(part, theirs)?,
             false => snapshot.lane(part, *after)?,
         };
         let top = theirs.iter().map(|held| held.height).max();
         let may_be_held = places.iter().filter(|place| Some(place.last_height) <= top).count();
-        if places.len() >= LONG_RUNS && may_be_held > places.len() / 4 {
-            places = replica.with_lane(part, snapshot, |lane| {
+        let mut wanted = Wanted { request, places };
+        // A peer's own shift is as high as hundreds of orders, though it may have none of those.
+        if wanted.places.len() >= LONG_RUNS
+            && may_be_held > wanted.places.len() / 4
+            && !wanted.leave_out_few(snapshot)?
+        {
+            let LaneRequest { part, after, theirs } = &wanted.request;
+            wanted.places = replica.with_lane(part, snapshot, |lane| {
                 let beyond = lane.all.lane().beyond(theirs).into_iter().map(|index| lane.places[index]);
                 // Position 0 stands for the start of history, though the archive's positions come before it.
                 let beyond = beyond.filter(|place| *after == LogPosition::default() || place.position >= *after);
@@ -34,7 +40,7 @@ impl Wanted {
                 Ok(beyond.filter(|place| place.position < snapshot.position()).collect())
             })?;
         }
-        Ok(Wanted { request, places })
+        Ok(wanted)
     }
 
     /// Leaves out the runs that the peer has, if those are few. False if it cannot tell that without reading the lane.

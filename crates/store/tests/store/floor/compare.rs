@@ -58,7 +58,8 @@ fn whole_lane(held: &Snapshot, part: &str) -> Result<impl PartialEq + Debug + us
         let later = places.iter().filter(|place| place.position >= middle.position);
         assert!(held.lane(part, middle.position)?.iter().eq(later));
     }
-    Ok((sorted(found), sorted(held.load(part, &held.distinct_lane(part)?)?.iter().map(Run::last))))
+    let distinct = Vec::from_iter(held.distinct_lane(part, LogPosition(0))?.into_iter().map(|(place, _)| place));
+    Ok((sorted(found), sorted(held.load(part, &distinct)?.iter().map(Run::last))))
 }
 
 /// All that a start works out with no archive.
