@@ -254,6 +254,8 @@ pub enum Class {
     Urgent,
     /// Committing large suffixes. A tick may have to wait for these, so they must not wait for the processor.
     Commit,
+    /// A step of one of the few answers to work lists that are under way. A tablet waits for it.
+    Listing,
     /// Reading history that a peer has asked for.
     Sending,
     /// Verifying history that other plants' ticks wait behind. Holding it back would make holds late.
@@ -268,7 +270,7 @@ pub enum Class {
     Hurried,
     /// Verifying other large suffixes, and small chores.
     Bulk,
-    /// Answering work lists, and anything else that may take long.
+    /// Answering many work lists at once, and anything else that may take long.
     Heavy,
     /// Long merges of the index, which nobody waits for.
     Upkeep,

@@ -38,8 +38,9 @@ enum Speed {
 /// For each speed, how many steps may be out at once, and as what. With fewer, cores would idle while a busy state machine
 /// gets round to each result.
 const TURNS: [(Speed, usize, Class); 2] = [(Speed::Quick, 4, Class::Hurried), (Speed::Long, 6, Class::Heavy)];
-/// So few long answers are a small part of a plant's work, and need not give way to other bulk work.
-const HURRIED_ANSWERS_MAX: usize = 3;
+/// So few answers are a small part of a plant's work, and go before all other bulk work. Each comes at the same moment as
+/// its tablet's shift and photos, and would otherwise get a third of a core.
+const FEW_ANSWERS_MAX: usize = 3;
 
 /// Lower goes first. An answer that is midway through a batch holds memory, so it goes before any that is not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -188,7 +189,7 @@ impl Answers {
             let next = self.runnable.range(first..).next().filter(|(place, _)| place.speed == speed)?;
             (self.running[speed as usize] < running_max).then_some((class, *next))
         })?;
-        let class = if self.serving.len() <= HURRIED_ANSWERS_MAX { Class::Hurried } else { class };
+        let class = if self.serving.len() <= FEW_ANSWERS_MAX { Class::Listing } else { class };
         self.runnable.remove(&(place, link));
         self.running[place.speed as usize] += 1;
         let serving = self.serving.get_mut(&link).expect("a runnable answer is being served");

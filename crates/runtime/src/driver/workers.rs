@@ -18,6 +18,7 @@ const IDLE_NICENESS: i32 = 7;
 fn niceness(class: Class) -> i32 {
     match class {
         Class::Urgent | Class::Commit | Class::Fetch => 0,
+        Class::Listing => 1,
         Class::Sending | Class::Blocking | Class::Giant | Class::LateEra => 5,
         Class::Photo => 6,
         Class::Saving => 7,
@@ -38,6 +39,7 @@ fn threads_max(class: Class, cores: usize) -> Option<usize> {
         Class::Sending => Some(4),
         Class::Commit => Some(3),
         Class::Giant
+        | Class::Listing
         | Class::Blocking
         | Class::Saving
         | Class::Hurried
