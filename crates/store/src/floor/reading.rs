@@ -288,12 +288,10 @@ impl Snapshot {
             return Ok(());
         }
         let listing = floor.eras.list(part, heights)?;
-        let visits =
-            listing.runs().map(
-                |old @ ListedRun { holder: (writer, tip), .. }| {
-                    if self.is_dropped((*writer, tip.number), || *tip)? { visit(old) } else { Ok(()) }
-                },
-            );
+        let visits = listing.runs().map(|old| {
+            let (writer, tip) = old.holder;
+            if self.is_dropped((writer, tip.number), || tip)? { visit(old) } else { Ok(()) }
+        });
         gather(visits).map(drop)
     }
 
