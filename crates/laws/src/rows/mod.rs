@@ -25,6 +25,41 @@ pub struct Replayed<'a> {
     name_of: &'a dyn Fn(WriterId) -> Option<&'a str>,
 }
 
+/// No row that these checked entries give to any table is dated later.
+pub fn latest_date(mut entries: &[u8]) -> Time {
+    use twinlaw_history::cbor::{Codec, Reader};
+    use twinlaw_history::entry::{Action, Body, Entry, Labels};
+    let (mut latest, mut labels) = (Time::saturating_from_unix_ms(i64::MIN), Labels::default());
+    while !entries.is_empty() {
+        let mut r = Reader::new(entries);
+        if let Some(next) = Labels::take(&mut entries, &labels) {
+            let at = r.array().and_then(|_| r.uint()).and_then(|_| Time::decode(&mut r));
+            (latest, labels) = (latest.max(at.expect("the entry was checked")), next);
+            continue;
+        }
+        let mut note = |at: Time| latest = latest.max(at);
+        match Entry::decode(&mut r).expect("the entry was checked") {
+            Entry::Patch(patch) => {
+                note(patch.at);
+                if let Body::Stamp(stamp) = &patch.body {
+                    note(stamp.says.at);
+                }
+            }
+            Entry::Submission(order) => {
+                for step in &order.steps {
+                    if let Action::Stamp(stamp) = &step.action {
+                        note(stamp.says.at);
+                    }
+                }
+            }
+            Entry::Receipt(receipt) => note(receipt.at),
+            Entry::Join => {}
+        }
+        entries = r.rest();
+    }
+    latest
+}
+
 /// A row must meet all that is given. A disposition has the characteristic, the gauge and the fields of its finding.
 #[derive(Debug, Clone, Default)]
 pub struct Selection {

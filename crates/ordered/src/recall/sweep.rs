@@ -85,7 +85,7 @@ fn stages_of<'a>(clocks: &SlowClocks, recalls: impl Iterator<Item = Recall<'a>>)
 /// Picks each lane that one of these recalls may call for a void in.
 pub(super) fn clue_of(recalls: &[Recall<'_>]) -> Clue {
     match BTreeSet::from_iter(recalls.iter().flat_map(terms_of_recall)) {
-        terms if terms.len() <= SEARCHED_TERMS_MAX => Clue { keys: Vec::from_iter(terms), since: u64::MAX },
+        terms if terms.len() <= SEARCHED_TERMS_MAX => Clue::of_keys(Vec::from_iter(terms)),
         _ => Clue::default(),
     }
 }

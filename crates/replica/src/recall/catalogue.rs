@@ -13,7 +13,7 @@ use twinlaw_store::{Cursor, Disk, Error as StoreError, LogPosition, Snapshot, re
 
 const FILE: &str = "catalogue";
 /// Covers the segments too. A catalogue of another version, or by other laws, is made again.
-const VERSION: u64 = 4;
+const VERSION: u64 = 5;
 /// One step skims about this much log: some tens of milliseconds.
 const STEP_BYTES: u64 = 1 << 20;
 /// The most log that a restart skims again, apart from one step.
@@ -26,6 +26,22 @@ struct Saved {
     segments: Vec<Info>,
 }
 cbor_struct!(Saved { version, cursor, settled, segments });
+
+/// A saved catalogue, on its way into a backup.
+pub(crate) struct CatalogueFiles {
+    list: Vec<u8>,
+    segments: Vec<(String, Vec<u8>)>,
+}
+
+impl CatalogueFiles {
+    pub fn write_to(&self, target: &dyn Disk) -> Result<()> {
+        for (name, bytes) in &self.segments {
+            let write = target.create(name).and_then(|file| file.write_at(0, bytes).and_then(|()| file.sync()));
+            write.map_err(StoreError::from)?;
+        }
+        Ok(replace_file(target, FILE, &self.list)?)
+    }
+}
 
 pub(crate) struct Catalogue {
     disk: Arc<dyn Disk>,
@@ -84,6 +100,18 @@ impl Catalogue {
             saved.settled,
             segments.collect::<Option<_>>()?,
         ))
+    }
+
+    /// Its files, as they are on disk. There are none if any cannot be read.
+    pub(crate) fn files(&self) -> Option<CatalogueFiles> {
+        let list = read_file(&*self.disk, FILE).ok()??;
+        let read = |info: &Info| {
+            let mut bytes = vec![0; usize::try_from(info.size_bytes).ok()?];
+            self.disk.open(&info.name()).ok()?.read_at(0, &mut bytes).ok()?;
+            Some((info.name(), bytes))
+        };
+        let segments = Saved::from_cbor(&list).ok()?.segments.iter().map(read).collect::<Option<_>>()?;
+        Some(CatalogueFiles { list, segments })
     }
 
     /// Reads all of its files. If one is damaged or gone, it starts again from nothing.

@@ -6,6 +6,7 @@ use crate::Result;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
+use twinlaw_history::entry::Time;
 
 pub(super) type Rows = BTreeMap<String, Row>;
 
@@ -16,25 +17,36 @@ pub struct Layers {
     pub memory: Vec<Arc<Rows>>,
 }
 
-/// Picks each part that has, in some layer, one of `keys` or a run at or after `since`. The default picks all.
+/// Picks each part that has, in some layer, one of `keys`, a run at or after `since`, or an entry that is `dated_from` a
+/// time on. The default picks all.
 #[derive(Default)]
 pub struct Clue {
     pub keys: Vec<Term>,
     pub since: u64,
+    pub dated_from: Option<Time>,
 }
 
 impl Clue {
+    /// Picks only by these.
+    pub fn of_keys(keys: Vec<Term>) -> Clue {
+        Clue { keys, since: u64::MAX, dated_from: None }
+    }
+
+    fn fits_dates_to(&self, latest: Time) -> bool {
+        self.dated_from.is_some_and(|from| latest >= from)
+    }
+
     /// What picks the same parts in the archive, if its keys are terms.
     pub fn archived(&self) -> &[Term] {
         if self.keys.is_empty() { &[twinlaw_archive::ANY_PART] } else { &self.keys }
     }
 
     fn fits(&self, row: &Row) -> bool {
-        row.last >= self.since || row.keys().any(|key| self.keys.contains(&key))
+        row.last >= self.since || self.fits_dates_to(row.latest) || row.keys().any(|key| self.keys.contains(&key))
     }
 
     fn may_fit(&self, block: &Block<'_>) -> bool {
-        block.last >= self.since || self.keys.iter().any(|key| block.may_have(*key))
+        block.last >= self.since || self.fits_dates_to(block.latest) || self.keys.iter().any(|key| block.may_have(*key))
     }
 }
 

@@ -152,9 +152,10 @@ impl Moment<'_> {
     pub(super) fn page(&self, filter: &Filter, from: &str, limit: usize) -> Result<(Vec<Listed>, Option<String>)> {
         let (terms, (layers, settled)) = (self.terms(filter)?, self.layers()?);
         // Each of these picks every part that matches, and some more. A stored status holds only for a settled part.
-        let by_term = terms.iter().map(|keys| Clue { keys: keys.clone(), since: u64::MAX });
+        let by_term = terms.iter().map(|keys| Clue::of_keys(keys.clone()));
         let statuses = filter.statuses.iter().copied().map(status_term).chain([UNFOLDED]).collect();
-        let by_status = (!filter.statuses.is_empty()).then(|| Clue { keys: statuses, since: settled.min(self.end.0) });
+        let by_status =
+            (!filter.statuses.is_empty()).then(|| Clue { since: settled.min(self.end.0), ..Clue::of_keys(statuses) });
         // The archive knows terms better than statuses.
         let has_floor = self.snapshot.floor().is_some();
         let by_status = by_status.filter(|_| !has_floor || terms.is_empty());

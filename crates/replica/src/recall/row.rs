@@ -3,7 +3,7 @@
 use super::archived::UNFOLDED;
 use super::struck::is_watched;
 use twinlaw_archive::{Indexing, LineFields};
-use twinlaw_history::entry::Suspect;
+use twinlaw_history::entry::{Suspect, Time};
 use twinlaw_history::{WriterId, cbor_struct};
 use twinlaw_laws::{Ground, Recall, State, Status};
 use twinlaw_store::LogPosition;
@@ -32,11 +32,13 @@ pub struct Row {
     /// The positions of its first and last run.
     pub first: u64,
     pub last: u64,
+    /// No row of a table is dated later than this by these runs.
+    pub latest: Time,
     /// Ascending, each with the position of the first run that had it. A tag stays here after it is removed.
     pub terms: Vec<(Term, u64)>,
     pub folded: Option<Folded>,
 }
-cbor_struct!(Row { first, last, terms, folded });
+cbor_struct!(Row { first, last, latest, terms, folded });
 
 /// What the runs before `end` amount to.
 #[derive(Debug, Clone)]
@@ -87,7 +89,13 @@ impl Row {
         let terms = names.into_iter().map(|(kind, name)| kind.term(name)).chain([Kind::Writer.term(writer.0)]);
         let mut terms: Vec<_> = terms.map(|term| (term, position.0)).collect();
         terms.sort_unstable();
-        Row { first: position.0, last: position.0, terms, folded: None }
+        Row {
+            first: position.0,
+            last: position.0,
+            latest: twinlaw_laws::rows::latest_date(entries),
+            terms,
+            folded: None,
+        }
     }
 
     /// The share that records a fold of this row's lane.
@@ -98,6 +106,7 @@ impl Row {
     /// Adds a later layer's share. That of a tablet's unsealed runs comes last, and has the first position.
     pub fn absorb(&mut self, later: &Row) {
         (self.first, self.last) = (self.first.min(later.first), self.last.max(later.last));
+        self.latest = self.latest.max(later.latest);
         let news: Vec<_> = later.terms.iter().filter(|(term, at)| !self.had(*term, at.saturating_add(1))).collect();
         if !news.is_empty() {
             self.terms.extend(news);

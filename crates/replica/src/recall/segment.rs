@@ -6,6 +6,7 @@ use bytes::Bytes;
 use std::collections::BTreeSet;
 use twinlaw_history::cbor::{Codec, Malformed, Reader, Writer};
 use twinlaw_history::cbor_struct;
+use twinlaw_history::entry::Time;
 use twinlaw_store::{Disk, Error as StoreError};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -45,6 +46,8 @@ pub struct Block<'a> {
     pub last_part: &'a str,
     /// The greatest `last` of its rows.
     pub last: u64,
+    /// The greatest `latest` of its rows.
+    pub latest: Time,
     /// The low 32 bits of its rows' keys, ascending.
     prints: &'a [[u8; 4]],
     body: &'a [u8],
@@ -94,11 +97,12 @@ impl Segment {
         let (mut info, mut rows) = (Info { number, rows: 0, size_bytes: 0 }, rows.peekable());
         let file = disk.create(&info.name()).map_err(StoreError::from)?;
         let mut zstd = zstd::bulk::Compressor::new(LEVEL).expect("the level exists");
-        let (mut raw, mut prints, mut last) = (Vec::new(), BTreeSet::new(), 0);
+        let (mut raw, mut prints, mut last, mut latest) = (Vec::new(), BTreeSet::new(), 0, None::<Time>);
         while let Some(row) = rows.next().transpose()? {
             row.encode(&mut Writer::new(&mut raw));
             prints.extend(row.1.keys().map(|key| key as u32));
             (last, info.rows) = (last.max(row.1.last), info.rows + 1);
+            let block_latest = *latest.insert(latest.map_or(row.1.latest, |it| it.max(row.1.latest)));
             if raw.len() < BLOCK_BYTES && rows.peek().is_some() {
                 continue;
             }
@@ -107,11 +111,12 @@ impl Segment {
             let (mut head, mut block) = (Vec::new(), Vec::new());
             let mut w = Writer::new(&mut head);
             w.text(&row.0).uint(last).bytes(&listed).uint(body.len() as u64).uint(info.checksum(offset, &body));
+            block_latest.encode(&mut w);
             Writer::new(&mut block).bytes(&head).uint(info.checksum(offset, &head));
             block.extend(body);
             file.write_at(info.size_bytes, &block).map_err(StoreError::from)?;
             info.size_bytes += block.len() as u64;
-            (raw, prints, last) = Default::default();
+            (raw, prints, last, latest) = Default::default();
         }
         file.sync().map_err(StoreError::from)?;
         Segment::open(disk, info)
@@ -139,7 +144,8 @@ impl Segment {
         let mut h = Reader::new(head);
         let (last_part, last, prints) = (h.text()?, h.uint()?, h.bytes()?.as_chunks().0);
         let body = r.rest().get(..h.uint()? as usize).ok_or_else(|| r.expected("a whole block"))?;
-        let block = Block { last_part, last, prints, body, body_checksum: h.uint()?, info: self.info, offset };
+        let (body_checksum, latest) = (h.uint()?, Time::decode(&mut h)?);
+        let block = Block { last_part, last, latest, prints, body, body_checksum, info: self.info, offset };
         Ok((block, offset + r.offset() + body.len()))
     }
 }

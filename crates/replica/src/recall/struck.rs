@@ -145,7 +145,7 @@ impl Replica {
     /// follow a step of the catalogue.
     pub fn has_marked_parts(&self) -> Result<bool> {
         if !self.marked.lock().has_saved {
-            let clue = Clue { keys: vec![MAY_BE_OWED, UNFOLDED], since: u64::MAX };
+            let clue = Clue::of_keys(vec![MAY_BE_OWED, UNFOLDED]);
             let rows = self.mending_catalogue(|| {
                 let layers = self.catalogue.lock().layers.clone();
                 layers.search("", &clue).collect::<Result<Vec<_>>>()

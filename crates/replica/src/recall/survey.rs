@@ -72,7 +72,11 @@ impl Replica {
             let (layers, _) = moment.layers()?;
             let by_gauge = selection.gauge.iter().map(|gauge| gauge_terms(gauge).to_vec());
             let keys = by_gauge.chain(selection.fields.iter().map(|field| field_terms(field).into()));
-            let clues = keys.map(|keys| Clue { keys, since: u64::MAX });
+            let by_date = selection.since.map(|since| Clue { dated_from: Some(since), ..Clue::of_keys(Vec::new()) });
+            // The archive knows terms, and no dates.
+            let has_terms = selection.gauge.is_some() || !selection.fields.is_empty();
+            let by_date = by_date.filter(|_| !has_terms || moment.snapshot.floor().is_none());
+            let clues = keys.map(Clue::of_keys).chain(by_date);
             let clue = clues.min_by_key(|clue| layers.cost(clue)).unwrap_or_default();
             let (mut names, next) =
                 moment.names((&layers, &clue, clue.archived()), (prefix, from.max(prefix)), NAMES)?;

@@ -52,7 +52,7 @@ impl Replica {
                 return Ok(Upkeep::Done);
             }
             let sweep = catalogue.sweep.get_or_insert((end.0, String::new())).clone();
-            let (layers, unsettled) = (catalogue.layers.clone(), Clue { keys: Vec::new(), since: catalogue.settled });
+            let (layers, unsettled) = (catalogue.layers.clone(), Clue { since: catalogue.settled, ..Clue::default() });
             drop(catalogue);
 
             let moment = self.moment_of(snapshot);
@@ -175,7 +175,7 @@ impl Moment<'_> {
         let fold = |state: &State| Folded::of(state, self.end);
         Ok(match self.folded_state(part, fold)? {
             Some(Ok(folded)) => row.with_fold(folded),
-            Some(Err(last)) => Row { first: row.first, last: last.0, terms: Vec::new(), folded: None },
+            Some(Err(last)) => Row { last: last.0, terms: Vec::new(), folded: None, ..*row },
             None => row.with_fold(self.loaded_state(part, fold)?.ok_or_else(|| lacking(part))?),
         })
     }

@@ -38,6 +38,8 @@ impl Replica {
     /// that cannot be read.
     pub fn backup(&self, target: Arc<dyn Disk>) -> Result<BackedUp> {
         let _same_floor = self.floor_lock.read();
+        // The catalogue is read before the log's end is chosen, so the copy has all that the catalogue stands for.
+        let catalogue = self.catalogue.lock().files();
         let (shelved, photos) = (self.store.shelf().list(), self.store.photos().ids());
         let following_now = || self.offline().map(|tablet| tablet.following(self));
         let (mut following, reader) = self.under_one_list(|| (following_now(), self.reader()));
@@ -54,6 +56,7 @@ impl Replica {
             self.identity.clone(),
             Options { cache_bytes: 0, ..self.options.clone() },
         )?;
+        catalogue.map_or(Ok(()), |files| files.write_to(&*target))?;
         let mut notes = self.notes.lock().clone();
         notes.retain(|key, _| !super::UNCOPIED_NOTES.contains(&key.as_str()));
         notes.iter().try_for_each(|(key, value)| copy.set_note(key, Some(value)))?;

@@ -192,18 +192,53 @@ fn catalogued(site: &Site) -> (Node, Filter, Vec<String>) {
 }
 
 #[test]
-fn a_tended_catalogue_answers_after_a_restart_without_the_log() {
+fn a_tended_catalogue_answers_after_a_restart_or_a_restore_without_the_log() {
     let site = Site::new();
     let (plant, filter, wanted) = catalogued(&site);
-    let plant = site.restart(plant);
-    // Wide damage in every pack: any skim or fold would now fail.
-    for name in plant.disk.list().unwrap().iter().filter(|name| name.starts_with("log.v")) {
-        let file = plant.disk.open(name).unwrap();
-        file.write_at(100, &vec![0; file.size_bytes().unwrap() as usize - 200]).unwrap();
+    let backup = twinlaw_store::MemoryDisk::new(1);
+    plant.backup(std::sync::Arc::new(backup.clone())).unwrap();
+    let restored = site.open(backup, plant.identity().clone(), plant.options.clone());
+    for plant in [site.restart(plant), restored] {
+        // Wide damage in every pack: any skim or fold would now fail.
+        for name in plant.disk.list().unwrap().iter().filter(|name| name.starts_with("log.v")) {
+            let file = plant.disk.open(name).unwrap();
+            file.write_at(100, &vec![0; file.size_bytes().unwrap() as usize - 200]).unwrap();
+        }
+        assert_eq!(names(&plant, &filter), wanted);
+        assert_eq!(names(&plant, &Filter { statuses: vec![Status::InWork], ..Filter::default() }).len(), 3000);
+        assert!(plant.reading("SN-0007", &At::Latest).is_err());
     }
-    assert_eq!(names(&plant, &filter), wanted);
-    assert_eq!(names(&plant, &Filter { statuses: vec![Status::InWork], ..Filter::default() }).len(), 3000);
-    assert!(plant.reading("SN-0007", &At::Latest).is_err());
+}
+
+#[test]
+fn a_table_since_a_time_looks_only_at_parts_with_a_later_entry() {
+    let site = Site::new();
+    let ((plant, ..), tablet) = (catalogued(&site), site.tablet());
+    let dated = |mut patch: Value, year: u32| {
+        patch["at"] = json!(format!("{year}-01-01T00:00:00Z"));
+        patch
+    };
+    let flag = json!({ "kind": "flag", "part": "old flag", "code": "crack", "text": "deep" });
+    record(&tablet, &[dated(measure("old value", "1"), 2003), dated(flag, 2005), dated(measure("SN-0001", "1"), 2001)]);
+    send(&tablet, &plant);
+    site.accept(&plant, &[hold("ordered", "H")]);
+    let looked_at = |plant: &Replica, since_ms: i64| {
+        let since = twinlaw_history::entry::Time::from_unix_ms(since_ms);
+        let survey = plant.begin_survey("o", &twinlaw_laws::rows::Selection { since, ..Default::default() }, None);
+        plant.survey_names(&survey.unwrap(), "").unwrap().0
+    };
+    let (start_of_2003_ms, start_of_2005_ms) = (1_041_379_200_000, 1_104_537_600_000);
+    for is_saved in [false, true] {
+        if is_saved {
+            record(&tablet, &Vec::from_iter((0..3000).map(|number| measure(&format!("Z-{number}"), "1"))));
+            send(&tablet, &plant);
+            tend(&plant);
+        }
+        assert_eq!(looked_at(&plant, start_of_2003_ms), ["old flag", "old value", "ordered"]);
+        assert_eq!(looked_at(&plant, start_of_2003_ms + 1), ["old flag", "ordered"]);
+        assert_eq!(looked_at(&plant, start_of_2005_ms + 1), ["ordered"]);
+        assert_eq!(looked_at(&plant, start_of_2005_ms * 9), [""; 0]);
+    }
 }
 
 #[test]
