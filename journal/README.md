@@ -68,6 +68,7 @@ For a first look, read these in order:
 - [Years of age at a plant](years-of-age.md)
 - [Ten times the budget](ten-budgets.md)
 - [Photos at two sites, and not at every plant](photos-apart.md)
+- [Photos are fetched while their shift is checked](photos-ahead.md)
 - [Held, dropped or absent](held-dropped-or-absent.md)
 - [One record for each place](one-record-for-each-place.md)
 - [What is not accounted for is not sound](accounting-for-an-archive.md)

@@ -71,6 +71,5 @@ A tablet's link takes 200 ms for the photos, after 46 for the values. So about 1
 ## What is left
 
 - Second copies share the bulk socket of their link with shifts, so a shift can wait behind a megabyte or so.
-- A plant asks for a shift's photos only once it has admitted the shift, which leaves the tablet's link idle for that time.
 - An export fetches its photos one at a time.
 - A photo that every archive has lost is not asked of its tablet again while the log calls it archived.

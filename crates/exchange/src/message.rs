@@ -161,6 +161,8 @@ pub(crate) enum Message {
         tip: Tip,
     },
     HoldsPhotos(crate::photo::Holding),
+    /// A tablet names the photos of the packs that it is sending, so that the plant can ask for them at once.
+    NamesPhotos(Vec<PhotoId>),
     /// Asks a plant to fetch these photos from the sender, and to say when it holds them.
     KeepPhotos(Vec<PhotoId>),
     /// The sender holds this chain through the tip, and all of its writer's photos but these.
@@ -288,6 +290,7 @@ cbor_enum!(Message, "a kind of message" {
     130 => Presence { number, presence },
     140 => HoldsPhotos(holding),
     141 => KeepPhotos(photos),
+    220 => NamesPhotos(photos),
 });
 
 #[derive(Debug, Clone)]

@@ -116,6 +116,9 @@ impl Photos {
 
     pub fn on_commit(&mut self, node: &Node, commit: &Commit) {
         commit.suffix.archived_photos().for_each(|id| self.on_archived(id));
+        if node.role() == Role::Tablet && commit.is_fresh {
+            self.unsent.on_own_commit(commit);
+        }
         if node.role() == Role::Plant && !commit.suffix.cites_photos() {
             commit.suffix.seals().iter().for_each(|seal| self.copies.on_pack_without_photos(seal));
         }

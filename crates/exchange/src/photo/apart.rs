@@ -92,6 +92,18 @@ impl Photos {
         self.archiving.sweep(node);
     }
 
+    /// A tablet has [named](super::Unsent) the photos of a shift that is still on its way.
+    pub fn on_named(&mut self, node: &Node, link: LinkId, mut ids: Vec<PhotoId>, rests: &Rests) -> Option<Fetch> {
+        let (tablet, form) = (node.tablet_at(link)?, Form::for_writers(node, link));
+        if form != Form::Bare || self.is_fetching_on(link) || rests.is_resting(node, Cargo::Photos, link) {
+            return None;
+        }
+        let log = node.view().log_alone();
+        ids.truncate(WORD_PHOTOS_MAX);
+        ids.retain(|id| !log.holds_photo(*id).is_yes() && self.is_missing(node, *id));
+        (!ids.is_empty()).then(|| Fetch { form, writers: vec![tablet], ..Fetch::new(link, ids) })
+    }
+
     /// Another plant wants a second copy of these photos here.
     pub fn on_keep(&mut self, node: &mut Node, link: LinkId, photos: Vec<PhotoId>, rests: &Rests) -> Option<Fetch> {
         let is_stored = |id: &PhotoId| node.view().stores_photo(*id).is_yes();
@@ -105,11 +117,11 @@ impl Photos {
     }
 
     fn next_copies(&mut self, node: &Node, link: LinkId) -> Option<Fetch> {
-        let fetches = self.fetches.values().filter(|fetch| fetch.link == link && fetch.form == Form::Bare).count();
+        let fetches = self.fetches.values().filter(|fetch| fetch.link == link && fetch.is_copy).count();
         node.link(link).filter(|_| fetches < COPY_FETCHES_MAX)?;
         let due = self.copies_due.remove(&link)?.into_iter();
         let ids = Vec::from_iter(due.filter(|id| !node.view().is_photo_archived(*id)));
-        (!ids.is_empty()).then(|| Fetch { form: Form::Bare, ..Fetch::new(link, ids) })
+        (!ids.is_empty()).then(|| Fetch { form: Form::Bare, is_copy: true, ..Fetch::new(link, ids) })
     }
 
     /// Returns the fetch that is to follow.

@@ -1,10 +1,10 @@
 //! Saving the photos that downloads bring to a plant that keeps them apart. They share no queue, lock or sync with the log.
 
 use crate::message::TransferId;
-use crate::{Host, Problem};
+use crate::{Host, LinkId, Node, Problem};
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use twinlaw_history::{Domain, FleetId, Item, Pack, PhotoId, limits};
+use twinlaw_history::{Domain, FleetId, Item, Pack, PhotoId, Role, limits};
 use twinlaw_store::{Error, Spool};
 
 /// How a download has each of its photos.
@@ -12,7 +12,16 @@ use twinlaw_store::{Error, Spool};
 pub(crate) enum Form {
     /// In a suffix of unsealed packs, as every release sends it.
     Packed,
+    /// As its bytes alone, which spares the sender a hash and a try at compressing, and both ends some copies.
     Bare,
+}
+
+impl Form {
+    /// The form in which this node asks the peer on `link` for the photos of some writers.
+    pub(super) fn for_writers(node: &Node, link: LinkId) -> Form {
+        let is_new_tablet = node.link(link).is_some_and(|it| it.peer.role() == Role::Tablet && !it.ends.is_old);
+        if is_new_tablet && super::keeps_apart(node) { Form::Bare } else { Form::Packed }
+    }
 }
 
 #[derive(Default)]

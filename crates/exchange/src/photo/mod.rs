@@ -5,6 +5,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | `answers`, `copies`, `elsewhere` | what a tablet is told of its photos |
+//! | `unsent` | what a tablet tells a plant of them ahead of time |
 //! | `apart` | what a plant that keeps photos apart fetches, and when |
 //! | `arrivals` | saving what it has fetched |
 //! | `holders` | which plants hold the photos that are in no archive yet |
@@ -24,10 +25,12 @@ mod mend;
 mod second;
 #[cfg(test)]
 mod tests;
+mod unsent;
 
 pub(crate) use apart::keeps_apart;
 pub(crate) use arrivals::{Form, unpack};
 pub(crate) use holders::{AreApart, Holders, Holding};
+pub(crate) use unsent::Unsent;
 
 use crate::fetch::{gives_way, is_slow};
 use crate::held::Held;
@@ -68,6 +71,8 @@ pub(crate) struct Fetch {
     /// In ascending order.
     ids: Vec<PhotoId>,
     form: Form,
+    /// The peer holds them apart, and wants a second copy here.
+    is_copy: bool,
     /// Whose photos these are, if they were chosen by that. Only a plant asks for several writers' at once.
     writers: Vec<WriterId>,
     /// For a user's photo, with whether the peer was catching up when it was asked.
@@ -77,7 +82,8 @@ pub(crate) struct Fetch {
 impl Fetch {
     fn new(link: LinkId, mut ids: Vec<PhotoId>) -> Fetch {
         ids.sort_unstable();
-        Fetch { link, ids, form: Form::Packed, writers: Vec::new(), reply: None }
+        ids.dedup();
+        Fetch { link, ids, form: Form::Packed, is_copy: false, writers: Vec::new(), reply: None }
     }
 
     pub fn want(&self) -> (LinkId, Want, Purpose) {
@@ -116,6 +122,7 @@ pub(crate) struct Photos {
     copies_due: BTreeMap<LinkId, BTreeSet<PhotoId>>,
     archiving: archiving::Archiving,
     pub mender: mend::Mender,
+    pub unsent: Unsent,
 }
 
 impl Photos {
@@ -179,7 +186,7 @@ impl Photos {
         }
         // A carrier must know whose photos it gets. And one that the peer cannot read must hold up no other writer's.
         let joins_writers = node.role() == Role::Plant && node.links()[&link].opening.problem.is_none();
-        let mut fetch = Fetch::new(link, Vec::new());
+        let mut fetch = Fetch { form: Form::for_writers(node, link), ..Fetch::new(link, Vec::new()) };
         while let Some((writer, from)) = self.due.get_mut(&link).and_then(BTreeMap::pop_first) {
             let snapshot = node.snapshot();
             // A tablet that has none of a chain in its log cites that writer's photos there only in fetched lanes.
@@ -208,9 +215,9 @@ impl Photos {
 
     /// Returns the fetch that is to follow it.
     pub fn on_fetched(&mut self, node: &mut Node, transfer: TransferId, problem: Option<Problem>) -> Option<Fetch> {
-        let Fetch { link, ids, form, writers, reply } =
+        let Fetch { link, ids, is_copy, writers, reply, .. } =
             self.fetches.remove(&transfer).expect("each photo transfer has its fetch");
-        if form == Form::Bare {
+        if is_copy {
             return self.on_copies_fetched(node, link, ids);
         }
         let snapshot = node.snapshot();

@@ -14,7 +14,7 @@ pub(crate) enum Want {
         until: Vec<(WriterId, Tip)>,
     },
     Photos(Vec<PhotoId>),
-    /// The same between the plants of a finalised fleet. Each photo is sent as its bytes alone, and only from the sender's disk.
+    /// The same from a plant of a finalised fleet. Each photo is sent as its bytes alone, and only from the sender's disk.
     BarePhotos(Vec<PhotoId>),
     /// One photo in that form, which the sender may have to get from its archives.
     AnyPhoto(PhotoId),

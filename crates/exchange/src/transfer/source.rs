@@ -252,30 +252,30 @@ pub(crate) fn packed_photo(fleet: FleetId, bytes: Bytes) -> Pieces {
 }
 
 /// Those of these photos that are on this node's own disk, each as its bytes alone.
-pub(crate) fn bare_photos(snapshot: &Snapshot, ids: Vec<PhotoId>) -> Pieces {
-    let log = snapshot.log_alone();
-    Box::new(ids.into_iter().filter_map(move |id| log.photo(id).transpose()).map(|bytes| Ok((bytes?, true))))
+pub(crate) fn bare_photos(host: Arc<dyn Host>, snapshot: &Snapshot, ids: Vec<PhotoId>) -> Pieces {
+    let (log, shelved) = (snapshot.log_alone(), shelved_photos(host, ids.clone()));
+    let logged = ids.into_iter().filter_map(move |id| log.photo(id).transpose());
+    Box::new(logged.chain(shelved).map(|bytes| Ok((bytes?, true))))
 }
 
-/// Those of these photos that are only on the shelf, each as a suffix of its own.
-pub(crate) fn shelved_photos(host: Arc<dyn Host>, mut ids: Vec<PhotoId>) -> Pieces {
+/// Those of these photos that a carrier has only on its shelf.
+pub(crate) fn shelved_photos(host: Arc<dyn Host>, mut ids: Vec<PhotoId>) -> impl Iterator<Item = Result<Bytes, Error>> {
     let (snapshot, fleet) = (host.store().snapshot(), host.identity().fleet());
-    ids.retain(|id| !snapshot.holds_photo(*id).is_yes());
-    let carries = !ids.is_empty() && *host.work_list() != crate::WorkList::All;
-    let shelved = if carries { host.store().shelf().list() } else { Vec::new() };
+    let carries = *host.work_list() != crate::WorkList::All;
+    ids.retain(|id| carries && !snapshot.holds_photo(*id).is_yes());
+    let shelved = if ids.is_empty() { Vec::new() } else { host.store().shelf().list() };
     let find = move |shelved: Shelved| -> Result<Vec<_>, Error> {
         let mut found = Vec::new();
         for pack in host.store().shelf().load_if_sound(shelved.id)?.iter().flat_map(Spool::packs) {
             let pack = Pack::parse(pack?, fleet)?;
-            let is_wanted =
-                |item: &Item| matches!(item, Item::Photo(it) if ids.contains(&PhotoId(Domain::Photo.hash(it))));
-            for photo in if pack.seal().is_none() { pack.items()? } else { Vec::new() }.into_iter().filter(is_wanted) {
-                found.extend(unsealed(fleet, &photo, true)?);
+            for item in if pack.seal().is_none() { pack.items()? } else { Vec::new() } {
+                let Item::Photo(bytes) = item else { continue };
+                found.extend(ids.contains(&PhotoId(Domain::Photo.hash(&bytes))).then_some(Ok(bytes)));
             }
         }
         Ok(found)
     };
-    Box::new(shelved.into_iter().map(find).flat_map(fallible))
+    shelved.into_iter().map(find).flat_map(|found| found.unwrap_or_else(|error| vec![Err(error)]))
 }
 
 /// A pack, after as many of the `earlier` ones just before it as can be read.

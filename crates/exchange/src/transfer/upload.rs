@@ -36,6 +36,8 @@ struct Upload {
     want_bytes: usize,
     /// It is a stream on a long link, to a plant that can expand it.
     is_squeezed: bool,
+    /// It is sent ahead of the last batch, so that whatever the peer answers follows that batch without a gap.
+    last_word: Option<Message>,
 }
 
 #[derive(Default)]
@@ -80,6 +82,10 @@ impl Uploads {
             upload.reader = Some(Reader::new(recipe, staged));
             self.stirred.insert((link, transfer));
         }
+    }
+
+    pub fn say_before_end(&mut self, link: LinkId, transfer: TransferId, word: Message) {
+        self.open.entry((link, transfer)).and_modify(|upload| upload.last_word = Some(word));
     }
 
     /// In place of [`Uploads::serve`].
@@ -135,6 +141,9 @@ impl Uploads {
         let Some(upload) = self.open.get_mut(&(link, transfer)) else { return };
         upload.unacknowledged_bytes += batch.cost_bytes;
         self.unacknowledged_bytes += batch.cost_bytes;
+        if let Some(word) = upload.last_word.take_if(|_| matches!(batch.next, Err(End::Done))) {
+            node.send_bytes(link, Channel::Urgent, encode(upload.hops, &word));
+        }
         batch.messages.into_iter().for_each(|message| node.send_bytes(link, Channel::Bulk, message));
         match (batch.next, batch.cold) {
             (Ok(reader), Some(cold)) => {

@@ -143,6 +143,7 @@ impl Exchange {
             }
             Message::HoldsPhotos(word) if link.mesh => self.photos.on_word(&self.node, id, word),
             Message::KeepPhotos(photos) if link.mesh => self.on_keep_photos(id, photos),
+            Message::NamesPhotos(photos) => self.on_photos_named(id, photos),
             Message::AwaitsPhotos { writer, tip } => self.carrier.on_awaits_photos(id, (writer, tip)),
             Message::Ask(ask) if link.mesh => self.touch.iter_mut().for_each(|touch| touch.on_ask(id, ask)),
             Message::Echo(echo) if !echo.is_empty() && self.roster.has_an_old_disk(id) => {}

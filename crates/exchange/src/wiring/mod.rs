@@ -168,6 +168,9 @@ impl Exchange {
         exchange.held.load_shelf(&mut exchange.node);
         exchange.follower.load_tokens(&mut exchange.node);
         exchange.downloads.start(&mut exchange.node);
+        if let Some(own) = exchange.carrier.delivered().logged.get(&exchange.node.me) {
+            photo::Unsent::load(&mut exchange.node, &own.packs);
+        }
         exchange.roster.start(&exchange.node, exchange.dialler.addresses(), exchange.is_established());
         exchange.touch = crate::touch::Touch::start(&exchange.node);
         exchange.start_arrears();

@@ -1,10 +1,10 @@
 //! Starts the downloads that the photos ask for, and saves what they bring.
 
-use crate::message::{ChainTip, TransferId};
+use crate::message::{ChainTip, Message, TransferId};
 use crate::photo::{Fetch, Form, keeps_apart, unpack};
 use crate::transfer::Purpose;
 use crate::{Class, Exchange, Host, LinkId, Problem, Reply};
-use twinlaw_history::{Item, PhotoId};
+use twinlaw_history::{Item, PhotoId, Role, Tip, WriterId};
 use twinlaw_store::Spool;
 
 impl Exchange {
@@ -48,6 +48,17 @@ impl Exchange {
         if self.photos.on_copied(&self.node, link, (writer, tip), lacked) {
             self.safe.note(&mut self.node, link, writer, tip);
         }
+    }
+
+    pub(super) fn on_photos_named(&mut self, link: LinkId, photos: Vec<PhotoId>) {
+        self.fetch_photos(|it| it.photos.on_named(&it.node, link, photos, &it.rests));
+    }
+
+    /// What a tablet says as it sends a plant the last of these chains.
+    pub(super) fn word_of_photos(&self, link: LinkId, chains: &[(WriterId, Vec<Tip>)]) -> Option<Message> {
+        self.node.link(link).filter(|it| it.peer.role() == Role::Plant && !it.ends.is_old)?;
+        let (_, locator) = chains.iter().find(|(writer, _)| *writer == self.node.me)?;
+        Some(self.photos.unsent.beyond(locator)).filter(|photos| !photos.is_empty()).map(Message::NamesPhotos)
     }
 
     pub(super) fn on_keep_photos(&mut self, link: LinkId, photos: Vec<PhotoId>) {

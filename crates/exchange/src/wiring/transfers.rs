@@ -21,6 +21,11 @@ impl Exchange {
         if !self.uploads.accept(&mut self.node, id, transfer, &want)? {
             return Ok(());
         }
+        if let Want::Chains { chains, .. } = &want
+            && let Some(word) = self.word_of_photos(id, chains)
+        {
+            self.uploads.say_before_end(id, transfer, word);
+        }
         // A tablet asks a plant for a photo only to show it, and for one at a time.
         let is_shown_from_elsewhere = |photos: &[_]| matches!(photos, [photo] if self.node.tablet_at(id).is_some() && self.node.view.stores_photo(*photo).is_no());
         match &want {
@@ -41,9 +46,11 @@ impl Exchange {
         match want {
             Want::Photos(ids) => Box::new(move || {
                 let logged = source::photos(snapshot.clone(), fleet, ids.clone(), true);
-                Box::new(logged.chain(source::shelved_photos(host.clone(), ids.clone())))
+                let packed =
+                    move |photo: Result<_, _>| source::fallible(photo.map(|it| source::packed_photo(fleet, it)));
+                Box::new(logged.chain(source::shelved_photos(host.clone(), ids.clone()).flat_map(packed)))
             }),
-            Want::BarePhotos(ids) => Box::new(move || source::bare_photos(&snapshot, ids.clone())),
+            Want::BarePhotos(ids) => Box::new(move || source::bare_photos(host.clone(), &snapshot, ids.clone())),
             Want::AnyPhoto(_) => unreachable!("it may wait for an archive, which no recipe does"),
             Want::Causes(lanes) => self.held.causes_for(&self.node, lanes),
             Want::Stuck(names) => self.held.stuck_for(&self.node, &self.fetch, names),

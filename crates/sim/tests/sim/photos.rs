@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use twinlaw_archive::{Fault, Place};
 use twinlaw_history::{Domain, Formats, Item, PhotoId, Role, seal_suffix};
 use twinlaw_runtime::folder::Archived;
-use twinlaw_runtime::{Archiving, At, Code, Contents, ExportRequest};
+use twinlaw_runtime::{Archiving, At, Code, Contents, ExportRequest, Roles};
 use twinlaw_sim::{NodeId, Site, World};
 
 const PHOTO_BYTES: u64 = 200_000;
@@ -110,6 +110,30 @@ fn a_photo_crosses_one_link_between_plants_and_ends_only_in_the_archives() {
     assert!(shown_at(&mut world, plants[5], photo).is_ok() && holders(&world, &plants, photo).is_empty());
     assert!(world.sync(tablet, plants[3]).unwrap().bytes_sent < PHOTO_BYTES);
     assert_eq!(world.status(tablet).unwrap().unsent, 0);
+}
+
+#[test]
+fn a_photo_is_sent_while_its_shift_waits_for_the_plants_disk_also_after_the_tablet_has_restarted() {
+    let (mut world, plants, tablet) = fleet();
+    deliver(&mut world, tablet, plants[0], 1);
+    for (seed, restarts) in [(2, false), (3, true)] {
+        let photo = photograph(&mut world, tablet, seed);
+        if restarts {
+            world.replica(tablet).as_tablet().seal(Vec::new()).unwrap();
+            world.kill(tablet);
+            world.start(tablet).unwrap();
+            world.run_for(1_000);
+        }
+        let entries = |world: &World| world.replica(plants[0]).store().snapshot().entries();
+        let (before_bytes, before_entries) = (world.bytes_sent(), entries(&world));
+        world.hang_disk(plants[0], 1_500);
+        let sync = world.begin_sync(tablet, plants[0]);
+        assert!(world.run_until(1_000, |world| world.bytes_sent() - before_bytes > PHOTO_BYTES));
+        assert_eq!(entries(&world), before_entries);
+        world.wait(sync).unwrap();
+        world.run_for(5_000);
+        assert_eq!((archives_with(&world, photo), world.status(tablet).unwrap().unsent), (2, 0));
+    }
 }
 
 #[test]
