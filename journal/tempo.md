@@ -65,3 +65,20 @@ second halves of eight spans each, as median and p99.
 
 The spans of each row come 20 s later than those of the row above, when lists are a little longer. The third rule buys nothing at the p99, since plants are
 fuller. We took the second.
+
+## Full cores no longer lengthen the wait
+
+[A later rule](what-every-plant-pays.md#ticks) counted each tick up to 3.5 times as a plant's cores filled. It added 37 ms to holds in virtual time, and its gain had never been measured.
+One build ran `twinlaw fleet --working-day --tablets 200 --duration-s 40` on 32 cores, with the rule switched on or off. Every answer was right.
+
+| the rule | seed | p99 of receipts, releases and holds, ms | the largest plant's cores |
+| --- | --- | --- | --- |
+| On | 8102 | 68, 115, 80 | 1.36 |
+| On | 8103 | 76, 135, 88 | 1.44 |
+| Off | 8101 | 70, 102, 74 | 1.51 |
+| Off | 8103 | 70, 102, 72 | 1.40 |
+| On, while the host took time from the cores | 8101 | 242, 319, 254 | 1.44 |
+| Off, likewise | 8102 | 279, 344, 295 | 1.45 |
+
+The rule saved no processor time that shows, and made releases and holds later. The last two rows hint at a gain on robbed cores, but they differ in their seeds and in how they were robbed.
+So the rule is gone, and is kept as `experiments/longer-waits-on-full-cores.patch`. It was not timed with 40 plants, where the wait is nearer its ceiling even without the rule.

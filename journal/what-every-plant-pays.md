@@ -15,7 +15,7 @@ Every plant checks, commits and relays every tick, whatever its own orders are. 
 
 Run side by side, jobs took 14% less time and the state machine 17% less, at 4,000 orders a second. At 10,000 it was 15% and 17%. Each is one pair on a busy machine.
 
-**Full cores now lengthen the wait for a tick,** from 65% of load to 90%, up to 40 ms. Fewer ticks then leave time for the orders. A plant goes by its own load, since all check the same ticks.
+**Full cores then lengthened the wait for a tick,** from 65% of load to 90%, up to 40 ms. Fewer ticks then leave time for the orders. A plant goes by its own load, since all check the same ticks. [That rule has since gone](tempo.md#full-cores-no-longer-lengthen-the-wait).
 
 | a second at the mean plant, with 4,000 orders | own ticks | packets | syncs | log, kB | p99 of receipts, releases and holds, ms |
 | --- | --- | --- | --- | --- | --- |

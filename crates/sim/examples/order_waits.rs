@@ -29,9 +29,6 @@ struct Load {
     /// The first of those plants
     #[arg(long, default_value_t = 1)]
     first_slow: usize,
-    /// Every plant takes its cores to be full
-    #[arg(long)]
-    full_cores: bool,
     /// Connected tablets
     #[arg(long, default_value_t = 0)]
     tablets: u64,
@@ -140,7 +137,6 @@ fn main() {
     let ((mut world, plants), mut rng) = (fleet(load.seed), Rng::with_seed(load.seed));
     let tablets = connect_tablets(&mut world, &plants, &load, &mut rng);
     plants.iter().for_each(|plant| world.slow_syncs(*plant, load.sync_ms));
-    plants.iter().for_each(|plant| world.slow_down(*plant, load.full_cores.into()));
     for plant in plants.iter().skip(load.first_slow).step_by(6) {
         world.slow_syncs(*plant, load.sync_ms.max(load.slow_sync_ms));
     }

@@ -10,7 +10,6 @@ impl Exchange {
     /// How full this node's cores have lately been.
     pub fn set_load_percent(&mut self, percent: u64) {
         self.loads.set_percent(percent);
-        self.spread.set_load_percent(percent);
     }
 
     /// The syncs that wait for this plant. One that is only downloading waits for its own link.
