@@ -152,6 +152,7 @@ For a first look, read these in order:
 - [A tablet delivers what it acknowledged, and says truly how far it has got](delivering.md)
 - [Connected tablets share commits](connected-tablets.md)
 - [Passing values ride along](values-ride-along.md)
+- [A single value keeps its format](bytes-of-one-value.md)
 - [Work lists: a token and marks, not a second trie](work-list-tokens.md)
 - [Serving and fetching lanes](serving-lanes.md)
 - [Compact answers to work lists](compact-answers.md)
