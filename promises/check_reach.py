@@ -44,6 +44,9 @@ def touch(judge: Judge) -> None:
             judge.demand("P9 out-of-touch", needs_touch(order), f"{place(order)} waited for touch")
         if order.get("problem") == "out-of-touch" and judge.reach.is_plain(order["t0"], order["t1"]):
             troubled = judge.reach.around(order["node"], order["t0"], order["t1"])
+            # A plant that has lost its disk helps no release until a majority, or an operator, has ended its doubt.
+            lost = (it for it in judge.losses.lost if it["node"].startswith("plant") and it["t"] < order["t1"])
+            troubled |= {it["node"] for it in lost if order["t0"] < judge.losses.spread_by(it["t"])}
             has_cause = order["node"] in troubled or 2 * len(troubled) >= len(judge.reach.plants(order["t0"]))
             judge.demand("P9 out-of-touch", has_cause, f"{place(order)} was refused, with trouble only at {troubled}")
 

@@ -198,6 +198,15 @@ def a_plant_that_can_hear_over_half_refuses(story: Story, wrong: bool) -> None:
 
 
 @breaks("P9 out-of-touch")
+def a_plant_refuses_for_doubts_that_have_ended(story: Story, wrong: bool) -> None:
+    for plant in story.plants[1:]:
+        story.wipe(plant, 0)
+        story.status(plant, 1)
+    story.call("barrier", "", 2 if wrong else 50, held=True, whole=True, healed=LATE + 1)
+    story.refusal(10, 30)
+
+
+@breaks("P9 out-of-touch")
 def a_hold_waits_for_touch(story: Story, wrong: bool) -> None:
     story.order("plant-0", 1, HOLD if wrong else RELEASE, waited_for_touch=True)
 
