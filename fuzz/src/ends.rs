@@ -98,7 +98,8 @@ pub fn file(input: &[u8]) -> Option<()> {
     let store = Store::open(Arc::new(disk), options()).expect("no file of the cache keeps a plant from starting");
     let is_ready = |parent: &Run| {
         let run = tag(&TABLETS[1], parent.part(), Some(parent.last()));
-        let suffix = store.verify_packs(&seal_suffix(&TABLETS[1], None, [Item::Run(run)], false).unwrap(), Source::Peer);
+        let suffix =
+            store.verify_packs(&seal_suffix(&TABLETS[1], None, [Item::Run(run)], false).unwrap(), Source::Peer);
         match store.batch(&[&suffix.unwrap()]).map(|batch| batch.outcomes) {
             Ok(outcomes) => outcomes == [Outcome::Ready],
             Err(Error::Cold(_)) => false,
