@@ -123,7 +123,8 @@ impl Archive {
         self.remembered(id).filter(is_there).map_or_else(|| self.manifest(id), Ok)
     }
 
-    fn remembered(&self, id: Hash) -> Option<Manifest> {
+    /// It does not block.
+    pub fn remembered(&self, id: Hash) -> Option<Manifest> {
         self.recent.lock().iter().find(|known| known.id() == id).cloned()
     }
 

@@ -7,6 +7,8 @@ use std::time::Duration;
 const IDLE_ORDERS_PER_S: u64 = 16;
 /// Orders are counted this many times in a turn.
 const SPELLS_IN_A_TURN: u64 = 5;
+/// A signer that gets through an era's objects at this rate keeps up with the reference fleet. Another would only begin cold.
+const SOUND_BYTES_PER_MS: u64 = 8_000;
 /// An era that took long counts against a plant for this many turns. The plant may not get another to do better with.
 const SLOW_TURNS: u64 = 20;
 /// A plant counts as one class busier for each so much of a round trip to its farthest archive, up to a limit.
@@ -23,7 +25,7 @@ pub(super) struct Load {
     pub orders: u64,
     since_ms: u64,
     class: u32,
-    /// When this plant last ended its work on an era, and how long that had taken.
+    /// When this plant last ended its work on an era, and how much longer that had taken than its size explains.
     ended_ms: u64,
     took_ms: u64,
 }
@@ -41,9 +43,9 @@ impl Load {
         self.class + 2 * (6 * took_ms / turn_ms).max(1).ilog2()
     }
 
-    /// This plant has written or attested an era.
-    pub fn on_era(&mut self, began_ms: u64, now_ms: u64) {
-        (self.ended_ms, self.took_ms) = (now_ms, now_ms - began_ms);
+    /// This plant has written or attested an era, whose objects have this size.
+    pub fn on_era(&mut self, began_ms: u64, now_ms: u64, size_bytes: u64) {
+        (self.ended_ms, self.took_ms) = (now_ms, (now_ms - began_ms).saturating_sub(size_bytes / SOUND_BYTES_PER_MS));
     }
 }
 
@@ -61,11 +63,14 @@ mod tests {
     fn a_plant_whose_eras_take_long_counts_as_busier_for_a_while() {
         let (mut load, turn_ms) = (Load::default(), 15_000);
         let mut after = |took_ms: u64| {
-            load.on_era(100_000 - took_ms, 100_000);
+            load.on_era(100_000 - took_ms, 100_000, 0);
             load.class(100_000, turn_ms)
         };
         let times = [500, 4_900, 5_000, 8_000, 20_000, 4_000, 2_000, 10_000];
         assert_eq!(times.map(&mut after), [0, 0, 2, 2, 6, 0, 0, 4]);
+        load.on_era(90_000, 100_000, 48_000_000);
+        assert_eq!(load.class(100_000, turn_ms), 0);
+        load.on_era(90_000, 100_000, 0);
         load.orders = 4_000 * 300;
         assert_eq!([399_000, 400_000].map(|now_ms| load.class(now_ms, turn_ms)), [7 + 4, 7]);
     }

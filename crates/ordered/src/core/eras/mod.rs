@@ -432,7 +432,9 @@ impl PlantCore {
             Ok(Attested::Same(era)) => {
                 let took_ms = now_ms - eras.making_since_ms;
                 tracing::debug!(era = era.number, manifest = %era.manifest, ?task, took_ms, "signed an era");
-                eras.load.on_era(eras.making_since_ms, now_ms);
+                let manifest = eras.archive.remembered(era.manifest);
+                let size_bytes = manifest.iter().flat_map(|it| it.objects()).map(|(_, size_bytes)| size_bytes).sum();
+                eras.load.on_era(eras.making_since_ms, now_ms, size_bytes);
                 eras.problem = None;
                 return eras.turns.on_signed(era, Attestation::new(replica.identity(), era));
             }
