@@ -1,5 +1,7 @@
 //! How two eras are related. A *line* is an era and all before it, and a split can give the fleet rival lines.
 
+use crate::manifest::Span;
+use crate::rows::{self, topic};
 use crate::{Archive, Blocks, EraId, Eras, Error, Manifest, Record, Result, gather};
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -8,8 +10,8 @@ use twinlaw_history::Hash;
 const CACHE_BYTES: usize = 4 << 20;
 
 /// It uses no plant's cache, and each call may wait for a place.
-pub struct Line<'a> {
-    archive: &'a Archive,
+pub struct Line {
+    archive: Archive,
     blocks: Arc<Blocks>,
     eras: Eras,
 }
@@ -29,13 +31,13 @@ pub fn last_passing<E>(mut end: u32, mut test: impl FnMut(u32) -> Result<bool, E
 }
 
 impl Archive {
-    pub fn line(&self, tip: &Manifest) -> Line<'_> {
+    pub fn line(&self, tip: &Manifest) -> Line {
         let blocks = Arc::new(Blocks::new(tip.fleet(), 0, CACHE_BYTES));
-        Line { archive: self, eras: Eras::new(tip.clone(), blocks.clone()), blocks }
+        Line { archive: self.clone(), eras: Eras::new(tip.clone(), blocks.clone()), blocks }
     }
 }
 
-impl Line<'_> {
+impl Line {
     pub fn tip(&self) -> &Manifest {
         self.eras.manifest()
     }
@@ -43,7 +45,7 @@ impl Line<'_> {
     pub(crate) fn id_of(&self, number: u32) -> Result<Option<Hash>> {
         match self.tip().era().checked_sub(number) {
             Some(1) => Ok(self.tip().previous()),
-            _ => self.blocks.warm(self.archive, || self.eras.manifest_of(number)),
+            _ => self.blocks.warm(&self.archive, || self.eras.manifest_of(number)),
         }
     }
 
@@ -60,9 +62,21 @@ impl Line<'_> {
         Ok(self.id_of(era.number)? == Some(era.manifest))
     }
 
+    /// The last era before format 3, or 0.
+    pub(crate) fn last_old_era(&self) -> Result<u32> {
+        self.blocks.warm(&self.archive, || self.eras.last_old_era())
+    }
+
+    /// The objects whose hashes begin with this byte, from the [last old era](Line::last_old_era) on and before the tip.
+    pub(crate) fn listed_objects(&self, first: u8) -> Result<Vec<Hash>> {
+        let object = |rest: &[u8], _: &[u8]| Ok(Hash(rows::ending(&[&[first], rest].concat())?));
+        let listed = |span: &Span| self.eras.table(&span.directory).all((&[topic::OBJECT, first], &[]), &object);
+        Ok(self.blocks.warm(&self.archive, || gather(self.eras.spans().iter().map(listed)))?.concat())
+    }
+
     /// How many of its pages have runs of this part. Each era with such a run adds one or more.
     pub fn pages_of(&self, part: &str) -> Result<usize> {
-        self.blocks.warm(self.archive, || self.eras.pages(part)).map(|pages| pages.len())
+        self.blocks.warm(&self.archive, || self.eras.pages(part)).map(|pages| pages.len())
     }
 
     /// How many of its eras are also on the line of another.
@@ -87,13 +101,13 @@ impl Line<'_> {
     }
 
     /// Whether it has each seal of another line, and each photo of that line's that its entries cite.
-    pub fn has_merged(&self, other: &Line<'_>) -> Result<bool> {
+    pub fn has_merged(&self, other: &Line) -> Result<bool> {
         let chains = other.tip().standing().chains.iter();
         let tips = chains.flat_map(|(writer, chain)| chain.branches.iter().map(|branch| (*writer, branch.tip)));
         let seals = || gather(tips.clone().map(|(writer, tip)| self.eras.find_seal(writer, tip)));
         let photos = || gather(self.tip().standing().wanted_photos.iter().map(|(id, _)| other.eras.photo(*id)));
-        Ok(self.blocks.warm(self.archive, seals)?.iter().all(Option::is_some)
-            && other.blocks.warm(other.archive, photos)?.iter().all(Option::is_none))
+        Ok(self.blocks.warm(&self.archive, seals)?.iter().all(Option::is_some)
+            && other.blocks.warm(&other.archive, photos)?.iter().all(Option::is_none))
     }
 }
 

@@ -19,7 +19,7 @@ impl Archive {
     /// that lacks more than `eras_max` eras may get only an earlier certificate. For each, it gives the era that it has reached.
     pub fn publish(
         &self,
-        (certificate, line): (&Certificate, &Line<'_>),
+        (certificate, line): (&Certificate, &Line),
         places: &[(usize, &Record)],
         eras_max: u32,
     ) -> Vec<Result<u32>> {
@@ -61,7 +61,7 @@ impl Archive {
     }
 
     /// Copies to a place the eras of a line that it lacks, with their photos. If it stops early, it gives the certificate of the last.
-    fn fill(&self, index: usize, record: &Record, line: &Line<'_>, eras_max: u32) -> Result<Option<Certificate>> {
+    fn fill(&self, index: usize, record: &Record, line: &Line, eras_max: u32) -> Result<Option<Certificate>> {
         let (kept, last, place) = (line.kept_by(record)?, line.tip().era(), self.among(&[index], 1));
         for number in kept + 1..=last {
             let era = match line.era(number) {
@@ -127,7 +127,7 @@ impl Archive {
         &self,
         index: usize,
         before: &Record,
-        (own, line): (&Certificate, &Line<'_>),
+        (own, line): (&Certificate, &Line),
         rival: Option<Certificate>,
     ) -> Result<()> {
         let fleet = line.tip().fleet();

@@ -11,6 +11,7 @@ const HEADS_MAX: usize = 4;
 /// A key's first byte. `spec/archive-format.md` gives the rest of each key, and its value.
 pub(crate) mod topic {
     pub const ADOPTION: u8 = b'a';
+    pub const OBJECT: u8 = b'b';
     pub const ERA: u8 = b'e';
     pub const PHOTO: u8 = b'f';
     pub const ORDER: u8 = b'k';

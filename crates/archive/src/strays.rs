@@ -1,10 +1,13 @@
 //! Lines of eras that no certificate leads to. Only a listing of the objects finds them.
 //!
 //! `b026280d` kept no certificate for the lesser line of a split, a file in `lines/` may be lost, and an era may never be attested.
+//!
+//! An object is known by its hash. So one that a certified era has added is no stray's manifest, and is not read. From format 3 on,
+//! the directories list those objects.
 
 use crate::block::kind;
 use crate::place::{Watched, name_of};
-use crate::{Archive, EraId, Error, Manifest, Result};
+use crate::{Archive, EraId, Error, Line, Manifest, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{FleetId, Hash};
 
@@ -12,6 +15,8 @@ use twinlaw_history::{FleetId, Hash};
 const SEARCHERS: usize = 16;
 /// So many first bytes are asked for in one call, which must end within a place's patience.
 const RANGES_MAX: usize = 64;
+/// So many objects that are only listed count as one that is read.
+const LISTED_FOR_ONE_READ: usize = 64;
 
 /// The folders that have the objects.
 pub(crate) fn folders() -> impl Iterator<Item = String> {
@@ -38,11 +43,18 @@ impl Watched {
     }
 }
 
+/// What the certified eras have added, as far as that can be read.
+#[derive(Default)]
+struct Certified {
+    lines: Vec<Line>,
+    /// The manifests that no directory lists as objects, and the objects of the lines' tips.
+    unlisted: BTreeSet<Hash>,
+}
+
 /// A search that is made in steps, and keeps its progress through failures.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct StraySearch {
-    /// The ids of the certified manifests.
-    known: Option<BTreeSet<Hash>>,
+    known: Option<Certified>,
     folders_done: usize,
     strays: Strays,
 }
@@ -57,7 +69,7 @@ impl StraySearch {
     ) -> Result<Option<Vec<EraId>>> {
         let known = match &self.known {
             Some(known) => known,
-            None => self.known.insert(archive.manifests_up_to(certified)?),
+            None => self.known.insert(archive.certified(certified)?),
         };
         let mut objects = 0;
         for folder in folders().skip(self.folders_done) {
@@ -83,10 +95,9 @@ fn tips_of(strays: &Strays) -> Vec<EraId> {
 impl Archive {
     /// The last era of each line that some place has and that leads to none of the `certified` eras, ascending.
     ///
-    /// It lists every object of every place, and reads one byte of each. `report` is told how many of the 256 folders are done.
+    /// It lists every object of every place, and reads one byte of each that no certified era lists. `report` is told how many of the 256 folders are done.
     pub fn stray_tips(&self, fleet: FleetId, certified: &[EraId], report: impl Fn(u64, u64)) -> Result<Vec<EraId>> {
-        let (known, folders, mut strays) =
-            (self.manifests_up_to(certified)?, Vec::from_iter(folders()), BTreeMap::new());
+        let (known, folders, mut strays) = (self.certified(certified)?, Vec::from_iter(folders()), BTreeMap::new());
         for (batch, done) in folders.chunks(SEARCHERS).zip(1..) {
             let found = std::thread::scope(|scope| {
                 let searchers =
@@ -100,12 +111,18 @@ impl Archive {
     }
 
     /// The eras whose manifests are in this folder and are not `known`, and how many objects it took to find those.
-    fn strays_in(&self, folder: &str, fleet: FleetId, known: &BTreeSet<Hash>) -> Result<(Strays, usize)> {
-        let (mut seen, mut strays) = (BTreeSet::new(), Strays::new());
+    fn strays_in(&self, folder: &str, fleet: FleetId, known: &Certified) -> Result<(Strays, usize)> {
+        let (mut seen, mut strays, mut explained) = (BTreeSet::new(), Strays::new(), None);
         for place in &self.places {
             self.require_wanted()?;
             let mut objects = Vec::from_iter(place.objects_in(folder)?);
-            objects.retain(|object| !known.contains(object) && seen.insert(*object));
+            objects.retain(|object| !known.unlisted.contains(object));
+            if let (Some(any), None) = (objects.first(), &explained) {
+                let listed = known.lines.iter().map(|line| Error::unless_lost(line.listed_objects(any.0[0])));
+                explained =
+                    Some(BTreeSet::from_iter(listed.collect::<Result<Vec<_>>>()?.into_iter().flatten().flatten()));
+            }
+            objects.retain(|object| explained.as_ref().is_none_or(|it| !it.contains(object)) && seen.insert(*object));
             for some in objects.chunks(RANGES_MAX) {
                 for object in place.possible_manifests(some)? {
                     // No history can be had from an object that is sound in no place.
@@ -115,21 +132,22 @@ impl Archive {
                 }
             }
         }
-        Ok((strays, seen.len()))
+        Ok((strays, seen.len() + explained.map_or(0, |it| it.len() / LISTED_FOR_ONE_READ)))
     }
 
-    /// The ids of the manifests of these eras and of all before them, as far as those can be read.
-    fn manifests_up_to(&self, tips: &[EraId]) -> Result<BTreeSet<Hash>> {
-        let mut known = BTreeSet::new();
+    fn certified(&self, tips: &[EraId]) -> Result<Certified> {
+        let mut known = Certified::default();
         for tip in tips {
-            known.insert(tip.manifest);
+            known.unlisted.insert(tip.manifest);
             let Some(manifest) = Error::unless_lost(self.manifest(tip.manifest))? else { continue };
+            known.unlisted.extend(manifest.objects().map(|(object, _)| object));
             let line = self.line(&manifest);
-            for number in (1..tip.number).rev() {
-                if Error::unless_lost(line.id_of(number))?.flatten().is_some_and(|id| !known.insert(id)) {
+            for number in (1..Error::unless_lost(line.last_old_era())?.unwrap_or(tip.number)).rev() {
+                if Error::unless_lost(line.id_of(number))?.flatten().is_some_and(|id| !known.unlisted.insert(id)) {
                     break;
                 }
             }
+            known.lines.push(line);
         }
         Ok(known)
     }

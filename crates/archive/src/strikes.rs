@@ -41,7 +41,7 @@ pub(crate) fn prefix() -> Vec<u8> {
 
 impl Eras {
     /// The last era before format 3, or 0.
-    fn last_era_with_no_strikes_listed(&self) -> Result<u32> {
+    pub(crate) fn last_old_era(&self) -> Result<u32> {
         if self.manifest().format() < Format::Third {
             return Ok(self.manifest().era());
         }
@@ -52,7 +52,7 @@ impl Eras {
 
     /// For each part, false if none of its archived runs [may strike](may_strike). It reads no lane's rows or pages.
     pub fn may_have_strikes(&self, parts: &[String]) -> Result<Vec<bool>> {
-        let (last_unlisted, prefix) = (self.last_era_with_no_strikes_listed()?, prefix());
+        let (last_unlisted, prefix) = (self.last_old_era()?, prefix());
         gather(parts.iter().map(|part| {
             if !self.may_have(part)? {
                 return Ok(false);

@@ -307,6 +307,12 @@ impl<'a> EraWriter<'a> {
         if self.format >= Format::Third && self.previous.is_some_and(|it| it.format() < Format::Third) {
             rows.push(&[&[topic::LAST_OLD_ERA]], &(era - 1).to_cbor());
         }
+        // An era's own list of objects is not whole until its directory has been written.
+        for (object, _) in
+            self.previous.filter(|_| self.format >= Format::Third).into_iter().flat_map(Manifest::objects)
+        {
+            rows.push(&[&[topic::OBJECT], &object.0], &[]);
+        }
         for ((writer, branch), last) in &self.last_seals {
             rows.push(&[&[topic::SEAL], &writer.0, &branch.to_be_bytes(), &last.to_be_bytes(), &number], &[]);
         }

@@ -94,6 +94,38 @@ fn at_ten_thousand_eras_a_manifest_is_small_and_an_old_part_takes_a_few_round_tr
     }
 }
 
+/// Ten eras go on from the last certified one, and another is a rival of an early one.
+fn search_with_few_requests(format: Format) {
+    let (place, mut line) = (Arc::new(MemoryPlace::new(1)), Line::new(Shape { object_bytes: 1, ..Shape::default() }));
+    line.format = format;
+    let archive = Archive::new(vec![place.clone()]);
+    let mut rival =
+        Line { manifest: Some(line.add(&archive)), tablet: line.tablet.clone(), busy: line.busy.clone(), ..line };
+    rival.tablet.noise = 7;
+    let [certified, last] = [1_200, 10].map(|eras| EraId::from(&(0..eras).map(|_| line.add(&archive)).last().unwrap()));
+    let (rival, before) = (EraId::from(&rival.add(&archive)), place.reads());
+    assert_eq!(archive.stray_tips(root().fleet(), &[certified], |_, _| ()).unwrap(), [rival, last]);
+    let (requests, objects) = (place.reads() - before, place.objects().len() as u64);
+    assert!(10 * requests < objects, "a search makes far fewer requests than there are objects: {requests}, {objects}");
+
+    // With the directories lost, it reads what it must.
+    place.edit(|all| all.retain(|_, bytes| !b"li".contains(&bytes[0])));
+    let tips = archive.stray_tips(root().fleet(), &[certified], |_, _| ()).unwrap();
+    assert!(tips.contains(&rival) && tips.contains(&last));
+}
+
+#[test]
+fn a_search_for_stray_eras_makes_no_request_for_each_object() {
+    search_with_few_requests(Format::Third);
+}
+
+/// An open bug. At a bucket with years of such eras, the search takes minutes or hours.
+#[test]
+#[should_panic(expected = "far fewer requests than there are objects")]
+fn a_search_makes_no_request_for_each_object_from_before_the_fleet_was_finalised() {
+    search_with_few_requests(Format::Second);
+}
+
 #[test]
 fn a_bad_place_can_only_withhold_and_a_good_one_makes_up_for_it() {
     let [bad, good] = [1, 2].map(|seed| Arc::new(MemoryPlace::new(seed)));

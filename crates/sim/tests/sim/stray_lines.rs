@@ -127,20 +127,6 @@ fn an_export_of_any_part_needs_a_later_line_that_has_a_recall() {
     assert!(!stray.is_fork && open(&world).is_needed_for(stray, &["A-0"]).unwrap());
 }
 
-/// An open bug. At a bucket with years of eras, the search takes minutes or hours.
-#[test]
-#[should_panic(expected = "far fewer requests than there are objects")]
-fn a_search_makes_no_request_for_each_object() {
-    let (mut world, [plant]) = fleet();
-    work(&mut world, plant, "A", 10);
-    world.kill(plant);
-    swell(&world, 20_000);
-    let reads = || world.places().iter().map(|place| place.reads()).sum::<u64>();
-    let before = reads();
-    open(&world).stray_lines(&|_, _, _| {}).unwrap();
-    assert!(reads() - before < 2_000, "a search makes far fewer requests than there are objects");
-}
-
 #[test]
 fn a_rival_line_with_no_certificate_is_named_until_its_history_is_rescued() {
     let (mut world, plants) = split_and_dead();
