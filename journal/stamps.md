@@ -69,6 +69,9 @@ A model that wrote none of this crossed stamps with splits, archives, clocks, re
 | A release was accepted on a revision that a withdrawn key had let through, and was held only afterwards. | Only a lift had those checks, and it came before the revision was heard of. | A release has them too, so the sweep now uses a release's checks. |
 | `José Ruiz` and `JOSÉ RUIZ` were two people, as were two encodings of the `é`. | Names were compared by their bytes. | Names go by the firm form that gauges already had. |
 
+The sweep also gave a false hold. A lift's stamp backed a need only while it was fresh, so the next passing value held the part again. To trust every lift would let out a part that the other side of a split
+released on more evidence, and times cannot show which came first. So the sweep asks the lane whether the lift descends from the release, and only for a part that would otherwise be held.
+
 ## Cost
 
 The aim was that a fleet with no stamps pays nothing, and that a shift with a stamp on every part costs a plant at most 15% more.

@@ -3,8 +3,6 @@
 Right: the part stays released, as any other would. With CONTROL=1 no value comes between the release and the lift.
 """
 
-# expect: fail
-
 from _shop import CONTROL, Shop, lift, outcome
 
 import splits

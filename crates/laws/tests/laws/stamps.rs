@@ -54,7 +54,9 @@ fn withdraw(site: &mut Site, person: &Person, since: Option<Time>) {
 /// Writes what P is owed, as a plant does that has witnessed no patch, and returns how many steps that was.
 fn pay(site: &mut Site) -> usize {
     let mut owed = site.state(RECALLS).holds_for_withdrawals(&site.state(P), |_, _| false);
-    owed.extend(site.state(P).steps_owed_alone(&Lane::default()));
+    owed.extend(
+        site.state(P).steps_owed_alone(&Lane::from_iter(site.log.iter().filter(|run| run.part() == P).cloned())),
+    );
     for step in &owed {
         assert!(site.decide(&Order::of_a_plant(format!("owed-{}", site.log.len()), P, step.clone())).is_accepted());
     }
@@ -256,6 +258,28 @@ fn a_lift_across_a_split_leaves_no_person_in_two_roles() {
     stamp(&mut north, &person(4, &["engineer"]), "engineer", RELEASE);
     north.accept(lift(&north));
     assert_eq!((pay(&mut north), north.status(P)), (0, Status::Released));
+}
+
+#[test]
+fn a_lift_stands_through_later_values_only_if_its_plant_had_the_release() {
+    for had_the_release in [true, false] {
+        let (mut north, ana, bo) = (guarded(&["inspector"]), person(2, &["inspector"]), person(3, &["inspector"]));
+        stamp(&mut north, &ana, "inspector", RELEASE);
+        let mut south = peer(&north, 2);
+        north.patch(measure("1.6"));
+        stamp(&mut north, &ana, "inspector", RELEASE);
+        north.accept(release());
+        north.patch(measure("1.7"));
+        had_the_release.then(|| south.learn(&north));
+        withdraw(&mut south, &ana, None);
+        assert_eq!(pay(&mut south), 1);
+        stamp(&mut south, &bo, "inspector", RELEASE);
+        south.accept(lift(&south));
+        north.learn(&south);
+        north.patch(measure("1.8"));
+        let expected = if had_the_release { (0, Status::Released) } else { (1, Status::Escape) };
+        assert_eq!((pay(&mut north), north.status(P)), expected);
+    }
 }
 
 #[test]

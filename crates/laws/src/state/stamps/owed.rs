@@ -2,9 +2,10 @@
 
 use super::checks::{Fitting, Grader, is_shared_out};
 use crate::state::{Recall, ascending};
-use crate::{State, Status, instant, time_text};
-use twinlaw_history::entry::{Action, Credential, Fields, STAMP_FIELD, STAMP_SINCE_FIELD, Stamp, Time};
-use twinlaw_history::{Domain, EntryId, Hash, PublicKey, StampId};
+use crate::{State, Status, instant, order_of, time_text};
+use std::collections::BTreeMap;
+use twinlaw_history::entry::{Action, Credential, Fields, STAMP_FIELD, STAMP_SINCE_FIELD, Stamp, Time, effect_id};
+use twinlaw_history::{Domain, EffectId, EntryId, Hash, Lane, PublicKey, StampId, Within};
 
 /// The `ref` of the hold for a release that lacks stamps. It starts with [`STAMP_FIELD`], so only stamps can lift it.
 pub const UNSTAMPED_HOLD: &str = "twinlaw/stamp-missing";
@@ -49,7 +50,7 @@ impl State {
         if !self.has_withdrawals() {
             return Vec::new();
         }
-        let (sifted, mut owed) = (lane.sifted(), std::collections::BTreeMap::new());
+        let (sifted, mut owed) = (lane.sifted(), BTreeMap::new());
         let is_older = |id: &StampId, stamp: &Stamp, since: Time| {
             let mut patches = sifted.evidence.stamps.iter().filter(|(_, same)| same == stamp);
             stamp.says.at < since
@@ -71,31 +72,22 @@ impl State {
 impl State {
     /// The hold that a released part is owed if it rests on a step that lacks its stamps. Such a step was judged at a plant that
     /// had not heard of the needs, or of a withdrawal. Only stamps that receipts list count here, so no signature is checked.
-    pub fn hold_for_missing_stamps(&self) -> Option<Action> {
+    ///
+    /// `lane` has this state's entries, and may have more. With an empty one, a hold may be given that is not owed.
+    pub fn hold_for_missing_stamps(&self, lane: &Lane) -> Option<Action> {
         let (decisions, stamping) = (&*self.decisions, &self.decisions.stamping);
         let is_in_doubt = !stamping.withdrawn_keys.is_empty() || !decisions.dispositions.is_empty();
         if !self.has_had_needs() || !is_in_doubt || !self.has_a_live_release() {
             return None;
         }
-        let (sifted, live) = (self.sifted(), decisions.standing_releases(false));
-        let (fitting, mut grader, mut lacking) = (Fitting::new(sifted.listed_stamps()), Grader::new(self), Vec::new());
-        for check in self.checks_of_a_release() {
-            let backing = Vec::from_iter(check.needs.iter().map(|need| {
-                let stamps = fitting.of(&check, need);
-                let relied_on =
-                    stamps.iter().filter(|(id, _)| stamping.steps_of(id).iter().any(|it| live.contains(it)));
-                let released_on = Vec::from_iter(relied_on.map(|(_, stamp)| stamp.says.evidence));
-                Vec::from_iter(stamps.into_iter().map(|(_, stamp)| stamp).filter(|stamp| {
-                    !stamping.is_withdrawn(stamp)
-                        && (released_on.contains(&stamp.says.evidence) || grader.is_fresh(stamp))
-                }))
-            }));
-            // A lift on one side of a split asks only for the withdrawn roles, so it may have taken them from a person who has another.
-            let lacks_people = !backing.iter().any(Vec::is_empty) && !is_shared_out(backing.clone());
-            let unbacked = check.needs.iter().zip(&backing).filter(|(_, stamps)| lacks_people || stamps.is_empty());
-            lacking.extend(unbacked.map(|(need, _)| check.label(need)));
-        }
+        let live = decisions.standing_releases(false);
+        let lacking = self.unbacked_needs(&live);
         if lacking.is_empty() || self.status() != Status::Released {
+            return None;
+        }
+        // Such a lift checked all that a release does, on all of that release's evidence.
+        let lifts = lifts_after(lane, &live);
+        if !lifts.is_empty() && self.unbacked_needs(&[&live[..], &lifts].concat()).is_empty() {
             return None;
         }
         // The mark makes the hold another order for each release and each set of needs, and the same at every plant.
@@ -109,4 +101,49 @@ impl State {
         let was_lifted = decisions.holds.values().any(|hold| hold.reference == UNSTAMPED_HOLD && hold.text == text);
         (!was_lifted).then(|| Action::Hold { reference: UNSTAMPED_HOLD.to_owned(), text })
     }
+
+    /// The labels of the needs that no stamp backs. A stamp that has gone stale still backs a need if one of `steps` went by its evidence.
+    fn unbacked_needs(&self, steps: &[EffectId]) -> Vec<String> {
+        let (sifted, stamping) = (self.sifted(), &self.decisions.stamping);
+        let (fitting, mut grader, mut lacking) = (Fitting::new(sifted.listed_stamps()), Grader::new(self), Vec::new());
+        for check in self.checks_of_a_release() {
+            let backing = Vec::from_iter(check.needs.iter().map(|need| {
+                let stamps = fitting.of(&check, need);
+                let relied_on =
+                    stamps.iter().filter(|(id, _)| stamping.steps_of(id).iter().any(|it| steps.contains(it)));
+                let released_on = Vec::from_iter(relied_on.map(|(_, stamp)| stamp.says.evidence));
+                Vec::from_iter(stamps.into_iter().map(|(_, stamp)| stamp).filter(|stamp| {
+                    !stamping.is_withdrawn(stamp)
+                        && (released_on.contains(&stamp.says.evidence) || grader.is_fresh(stamp))
+                }))
+            }));
+            // A lift on one side of a split asks only for the withdrawn roles, so it may have taken them from a person who has another.
+            let lacks_people = !backing.iter().any(Vec::is_empty) && !is_shared_out(backing.clone());
+            let unbacked = check.needs.iter().zip(&backing).filter(|(_, stamps)| lacks_people || stamps.is_empty());
+            lacking.extend(unbacked.map(|(need, _)| check.label(need)));
+        }
+        lacking
+    }
+}
+
+/// The lifts with stamps of which every copy descends from every copy of these releases.
+fn lifts_after(lane: &Lane, releases: &[EffectId]) -> Vec<EffectId> {
+    let (mut released, mut lifts) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (place, run) in lane.runs().iter().map(|held| &held.run).enumerate() {
+        let Some((order, receipt)) = order_of(run).filter(|(_, receipt)| receipt.rejection.is_none()) else { continue };
+        let id = |index| effect_id(&order.order_id(run.part()), index);
+        for (index, step) in order.indexed_steps() {
+            match step.action {
+                Action::Release { .. } if releases.contains(&id(index)) => released.push(place),
+                Action::Lift { .. } if !receipt.stamps.is_empty() => lifts.entry(id(index)).or_default().push(place),
+                _ => {}
+            }
+        }
+    }
+    let follows = |&run: &usize| {
+        let covered = lane.covered([Within { run, count: 1 }]);
+        released.iter().all(|release| covered[*release] == lane.runs()[*release].run.count())
+    };
+    lifts.retain(|_, copies| !released.is_empty() && copies.iter().all(follows));
+    lifts.into_keys().collect()
 }

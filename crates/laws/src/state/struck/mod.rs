@@ -64,12 +64,12 @@ fn named_in(text: &str) -> BTreeSet<Id> {
 impl State {
     /// False if [`State::steps_owed_alone`] is empty with any lane.
     pub fn may_be_owed_alone(&self) -> bool {
-        self.may_be_owed_for_struck_values() || self.hold_for_missing_stamps().is_some()
+        self.may_be_owed_for_struck_values() || self.hold_for_missing_stamps(&Lane::default()).is_some()
     }
 
     /// The steps that plants owe it with no recall: those for struck values, and the hold for missing stamps.
     pub fn steps_owed_alone(&self, lane: &Lane) -> Vec<Action> {
-        self.hold_for_missing_stamps().into_iter().chain(self.steps_for_struck_values(lane)).collect()
+        self.hold_for_missing_stamps(lane).into_iter().chain(self.steps_for_struck_values(lane)).collect()
     }
 
     /// False if [`State::steps_for_struck_values`] is empty with any lane. Unless the part has had both a file and a strike, this
