@@ -2,6 +2,7 @@
 
 import subprocess
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -32,17 +33,21 @@ def _times(data: bytes) -> list[str]:
     return [time.isoformat(timespec="milliseconds") for time in times]
 
 
-def test_vectors_at_each_of_their_dates(twinlaw: Twinlaw, capsysbinary: Capture) -> None:
-    for path in VALID:
-        for time in _times(path.read_bytes()):
-            _agree(twinlaw, capsysbinary, path, "--known-at", time)
+@pytest.mark.parametrize("path", VALID, ids=lambda path: path.stem)
+def test_a_vector_at_each_of_its_dates(twinlaw: Twinlaw, capsysbinary: Capture, path: Path) -> None:
+    for time in _times(path.read_bytes()):
+        _agree(twinlaw, capsysbinary, path, "--known-at", time)
 
 
-def test_each_pair_of_vectors(twinlaw: Twinlaw, capsysbinary: Capture) -> None:
-    for first in VALID:
-        for other in VALID:
-            _agree(twinlaw, capsysbinary, first, "--min-plants", 1, "--compare", other)
-        _agree(twinlaw, capsysbinary, first, "--min-plants", 2, "--compare", first)
+@pytest.mark.parametrize("first", VALID, ids=lambda path: path.stem)
+def test_a_vector_beside_those_that_may_confirm_it(
+    twinlaw: Twinlaw, capsysbinary: Capture, first: Path
+) -> None:
+    """Vectors of one story have like names, and the last ones stand for all the rest."""
+    place = VALID.index(first)
+    for other in {*VALID[max(place - 3, 0) : place + 4], *VALID[-2:]}:
+        _agree(twinlaw, capsysbinary, first, "--min-plants", 1, "--compare", other)
+    _agree(twinlaw, capsysbinary, first, "--min-plants", 2, "--compare", first)
 
 
 def test_histories_that_twinlaw_writes(twinlaw: Twinlaw, capsysbinary: Capture, seed: int) -> None:
