@@ -24,9 +24,12 @@ impl Roster {
     }
 
     /// Begins the first list. No plant counts so far. The `silent` ones are known, and have not answered.
-    pub fn found_first(&mut self, node: &Node, silent: BTreeSet<String>) -> Result<(), NotFounded> {
-        let doubted = self.peers.values().filter(|peer| peer.is_in_doubt).map(|peer| peer.id);
-        let doubted = doubted.chain(self.is_in_doubt.then_some(node.me()));
+    pub fn found_first(&mut self, node: &Node, mut silent: BTreeSet<String>) -> Result<(), NotFounded> {
+        // A plant is doubted until it has spoken on a link, which shows nothing of its store.
+        let (doubted, mute): (Vec<_>, Vec<_>) =
+            self.peers.values().filter(|peer| peer.is_in_doubt).partition(|peer| peer.has_answered_any());
+        silent.extend(mute.iter().map(|peer| self.membership.label(peer.id)));
+        let doubted = doubted.iter().map(|peer| peer.id).chain(self.is_in_doubt.then_some(node.me()));
         let doubted = BTreeSet::from_iter(doubted.map(|id| self.membership.label(id)));
         if !doubted.is_empty() {
             return Err(NotFounded::LostDisks(doubted));

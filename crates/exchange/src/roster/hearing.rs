@@ -74,6 +74,10 @@ pub(super) struct Peer {
 }
 
 impl Peer {
+    pub fn has_answered_any(&self) -> bool {
+        self.answered > 0
+    }
+
     pub fn new(id: WriterId) -> Peer {
         let (word, heard, question, asked_with_clone, awaited) = Default::default();
         Peer {

@@ -215,3 +215,23 @@ fn a_roll_call_is_put_to_a_plant_that_links_during_it() {
     assert_eq!(world.wait(founding).unwrap().plants.len(), 5);
     assert!(world.now_ms() < began_ms + 4_000);
 }
+
+#[test]
+fn a_new_plant_that_falls_silent_as_it_is_linked_does_not_pass_for_a_wiped_one() {
+    for seed in 0..20 {
+        let mut world = World::new(seed);
+        let plants @ [first, second] = ["p0", "p1"].map(|name| world.enrol(name, Role::Plant));
+        world.set_distance(first, second, 20);
+        world.set_peers(first, &[second]);
+        plants.iter().for_each(|plant| world.start(*plant).unwrap());
+        while !world.knows_by_key(first, second) {
+            world.run_for(1);
+        }
+        world.cut(first, second);
+        world.run_for(20_000);
+        world.heal();
+        // The operator repeats `found` for as long as it says that a plant gave no answer.
+        world.run_for(40_000);
+        assert_eq!(world.status(first).unwrap().counted_plants.len(), 2, "seed {seed}");
+    }
+}
