@@ -104,9 +104,10 @@ impl PlantCore {
     }
 
     /// Whether a change of the list is saved. Unless it `is_late`, the plant must also have made the search that the change calls
-    /// for, so that the operator's next reading is not refused.
+    /// for, so that the operator's next reading is not refused. A plant that is about to restart for a leap cannot wait for that.
     pub(super) fn is_list_settled(&self, is_late: bool) -> bool {
-        self.exchange.is_roster_durable() && (is_late || !self.replica.is_ready() || !self.may_lack_a_line())
+        let may_wait = !is_late && self.replica.is_ready() && !self.replica.store().is_to_leap();
+        self.exchange.is_roster_durable() && !(may_wait && self.may_lack_a_line())
     }
 
     /// Says whether it is done.

@@ -4,6 +4,7 @@ use crate::eras::{archive, await_ready, fleet, run_for, work};
 use crate::eras_and_revoking::{refusal, retire};
 use crate::split_fleet::{hold, lose_disk};
 use crate::stray_lines::{remove, swell};
+use twinlaw_archive::Archive;
 use twinlaw_runtime::Code;
 use twinlaw_sim::{NodeId, World};
 
@@ -45,6 +46,23 @@ fn a_survivor_of_a_split_finds_the_other_sides_line_with_no_certificate() {
     assert_held(&world, &kept[..1], "B-0");
     run_for(&mut world, 5_000);
     assert_held(&world, &kept, "B-0");
+}
+
+#[test]
+fn a_retirement_that_awaits_its_search_is_answered_before_the_plant_restarts_for_a_leap() {
+    let (mut world, [plant, ..], lost) = with_a_lost_side();
+    world.run_for(20_000);
+    let latest = archive(&mut world, plant).manifest.unwrap();
+    let latest = Archive::new(vec![world.places()[0].clone()]).manifest(latest).unwrap();
+    world.cut_off_from_archive(plant, true);
+    let names = lost.map(|it| world.identity(it).enrolment().name().to_owned());
+    let retiring = world.begin(plant, move |core, reply| core.retire(&names, true, reply));
+    world.run_for(2_000);
+    assert!(retiring.poll().is_none());
+    world.replica(plant).store().request_leap(&latest).unwrap();
+    // A real node lets its requests finish for five seconds.
+    world.run_for(1_000);
+    assert_eq!(retiring.poll().expect("it is answered").unwrap().len(), 4);
 }
 
 #[test]
