@@ -10,6 +10,7 @@
 
 use super::Replica;
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Role, cbor_struct};
 use twinlaw_store::{Cursor, Loss, Snapshot, Store};
@@ -18,9 +19,13 @@ const NOTE: &str = "feed lives";
 /// A cursor from an older life is refused once the floor has passed it.
 const LIVES_MAX: usize = 1_000;
 
-/// Each life's name and position, the oldest first.
 #[derive(Default)]
-pub struct FeedLives(Mutex<Vec<(String, u64)>>);
+pub struct FeedLives {
+    /// Each life's name and position, the oldest first.
+    lives: Mutex<Vec<(String, u64)>>,
+    /// This life's last note is an open one.
+    is_open: AtomicBool,
+}
 
 struct Note {
     lives: Vec<(String, u64)>,
@@ -50,12 +55,12 @@ impl FeedLives {
         } else if let Some((_, position)) = lives.last_mut().filter(|_| note.is_open && losses.is_empty()) {
             *position = held.position().0;
         }
-        FeedLives(Mutex::new(lives))
+        FeedLives { lives: Mutex::new(lives), ..FeedLives::default() }
     }
 
     /// For the store that a leap has made of the one that these were read from. A leap loses nothing.
     pub fn carry_to(self, store: &Store) {
-        let (lives, mut notes) = (self.0.into_inner(), store.manifest().notes());
+        let (lives, mut notes) = (self.lives.into_inner(), store.manifest().notes());
         if !lives.is_empty() {
             notes.insert(NOTE.to_owned(), Note::new(lives, &store.snapshot(), false).to_cbor().into());
             _ = store.manifest().set_notes(&notes).inspect_err(warn);
@@ -68,21 +73,24 @@ fn warn(error: &impl std::fmt::Display) {
 }
 
 impl Replica {
-    /// Call it before a plant gives out a cursor. It writes once in each life.
+    /// Call it before a plant gives out a cursor. It writes once in each life, and once more if the fleet is finalised meanwhile.
     pub(crate) fn enter_feed_life(&self) {
-        let (mut lives, own) = (self.feed_lives.0.lock(), self.life());
-        if lives.last().is_none_or(|(life, _)| *life != own) {
+        let (mut lives, own) = (self.feed_lives.lives.lock(), self.life());
+        let is_new = lives.last().is_none_or(|(life, _)| *life != own);
+        if is_new {
             let surplus = (lives.len() + 1).saturating_sub(LIVES_MAX);
             lives.drain(..surplus);
             lives.push((own, 0));
-            drop(lives);
+        }
+        drop(lives);
+        if is_new || (!self.feed_lives.is_open.load(Relaxed) && self.store.snapshot().is_finalised()) {
             self.save_feed_lives();
         }
     }
 
     /// Call it at a start, before each rise of the floor, and at a stop.
     pub fn save_feed_lives(&self) {
-        let (mut lives, held) = (self.feed_lives.0.lock(), self.store.snapshot());
+        let (mut lives, held) = (self.feed_lives.lives.lock(), self.store.snapshot());
         let Some((life, position)) = lives.last_mut() else { return };
         assert_eq!(self.role(), Role::Plant, "a tablet keeps its lives with its journal");
         let is_own = *life == self.life();
@@ -90,12 +98,13 @@ impl Replica {
             *position = held.position().0;
         }
         let note = Note::new(lives.clone(), &held, is_own && held.is_finalised());
+        self.feed_lives.is_open.store(note.is_open, Relaxed);
         _ = self.set_note_at_least_in_memory(NOTE, &note.to_cbor()).inspect_err(warn);
     }
 
     /// Whether this plant is known to have all that it had when `life` gave out the cursor.
     pub(crate) fn has_all_shown(&self, life: &str, cursor: &Cursor) -> bool {
         let is_kept = |(it, position): &(String, u64)| it == life && cursor.log_end().0 <= *position;
-        life == self.life() || self.feed_lives.0.lock().iter().any(is_kept)
+        life == self.life() || self.feed_lives.lives.lock().iter().any(is_kept)
     }
 }

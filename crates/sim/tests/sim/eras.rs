@@ -219,7 +219,7 @@ fn an_era_whose_book_lacks_a_hold_is_not_attested_and_does_not_stop_the_next() {
     [false, true].into_iter().for_each(offer_false_eras);
 }
 
-fn finalise(world: &mut World, plant: NodeId) {
+pub fn finalise(world: &mut World, plant: NodeId) {
     let file = crate::hard_cases::decree(&world.root().clone(), Formats::FINALISED.decree());
     world.import(plant, &file).unwrap();
 }

@@ -11,6 +11,7 @@ mod delivery;
 mod eras;
 mod eras_and_revoking;
 mod false_heights;
+mod feed;
 mod field_links;
 mod filling;
 mod first_contact;
