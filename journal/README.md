@@ -190,6 +190,7 @@ For a first look, read these in order:
 ## Testing and measuring
 
 - [A simulator that reads the logs](simulator.md)
+- [A second reading of the simulator's excuses, and its stamps and followers](second-reading-of-the-simulator.md)
 - [A quicker CI](quick-ci.md)
 - [Checking real processes from outside](fault-runs.md)
 - [The promises, checked from outside](promises-from-outside.md)

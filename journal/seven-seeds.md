@@ -28,6 +28,8 @@ Two first guesses were wrong or too small:
 | `sites` 298 | With 40 ms of jitter, a plant first had a round trip of 1 ms to a mate after 170 s. It declared that mate in one tick. It does so on purpose, since counts of sites rest on it. | The checker is unchanged, and still forbids any tick in a quiet fleet. `clones` 5326 had the same symptoms. |
 | `budgets` 7711317 | One plant of three left, and the other two lost their disks and forgot it. A carrier had met it, so they assured the carrier of nothing. The manual says to revoke such a plant, and the simulator's operator only tried to retire it. | The operator is unchanged. A scripted test shows that a revocation ends the wait. |
 
+[A second reader](second-reading-of-the-simulator.md#three-seeds-of-cb3e7c20) has confirmed the last three rows.
+
 `leaving` 7700331 and `clones` 7710189 waited for an operator after half of their plants had lost their seats, which is now the rule.
 
 ## The checkers after the new founding

@@ -9,7 +9,7 @@ This may be a wrong answer. It was seen once, and is not traced:
 These cost time or room, or mislead:
 
 - In [both recorded runs with photos at buckets](../promises-of-photos.md#recorded-runs), the buckets kept failing after the faults had ended, so plants stayed over their budgets. That is not traced.
-- In the simulator, a plant's restart for a leap has cut off the answer to `retire --force`, although the retirement was saved, and has delayed a hold. One fleet was never founded, which is not traced.
+- In the simulator, a plant's restart for a leap has delayed a hold.
 - From reading the code, a plant of `cb3e7c20` may delay a release over an upgraded tablet's stuck shift.
 - In one run, an unreadable object that no era needs stopped `archive mend`, even with `--accept-loss`.
 - [A few recorded runs](../promises-last-check.md) on a busy machine missed their deadlines, as did [a later one](../promises-of-founding-and-struck-values.md#runs). In [one](two-recorded-runs-untraced.md), restored plants waited over 25 s for their keepers. That is not traced.

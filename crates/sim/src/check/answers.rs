@@ -28,6 +28,7 @@ pub(crate) struct Expected {
     tablet: NodeId,
     plant: NodeId,
     plant_losses: u32,
+    began_ms: u64,
     list: Arc<WorkList>,
     saved: Vec<Rc<Saved>>,
     offered: Vec<Rc<PackFacts>>,
@@ -121,6 +122,7 @@ impl Checker {
             tablet,
             plant,
             plant_losses: theirs.losses,
+            began_ms: world.now_ms(),
             list: world.replica(tablet).work_list(),
             saved: ours.saved.clone(),
             offered: theirs.holdings.log.clone(),
@@ -129,7 +131,7 @@ impl Checker {
     }
 
     pub fn on_synced(&mut self, world: &World, expected: Expected) {
-        let Expected { tablet, plant, plant_losses, list, saved, offered, shown } = expected;
+        let Expected { tablet, plant, plant_losses, began_ms, list, saved, offered, shown } = expected;
         let (ours, theirs) = (&self.machines[&tablet].holdings, &self.machines[&plant]);
         if theirs.losses != plant_losses {
             return;
@@ -144,7 +146,8 @@ impl Checker {
         let patch = unsaved.or(saved.iter().flat_map(|saved| &saved.patches).find(|(_, id)| is_owed(&id.0)));
         demand!("P1", patch.is_none(), "{tablet} was told that {plant} has saved its suffix, which lacks {patch:?}");
         // A photo that the tablet has let go of must come from the plants that have it.
-        let is_owed = |photo| lacks(photo) && !ours.is_gone(photo) && !self.is_kept_apart_for(world, plant, photo);
+        let is_owed =
+            |photo| lacks(photo) && !ours.is_gone(photo) && !self.is_kept_apart_for(world, plant, photo, began_ms);
         let photo = saved.iter().flat_map(|saved| &saved.photos).find(|id| is_owed(&id.0));
         demand!("P1", photo.is_none(), "{tablet} was told that {plant} has saved its suffix, without {photo:?}");
         if world.is_running(tablet) && Arc::ptr_eq(&list, &world.replica(tablet).work_list()) {

@@ -7,7 +7,7 @@ use super::facts::Thing;
 use super::holdings::Holdings;
 use super::{Checker, demand};
 use crate::{NodeId, World};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_archive::{Blocks, Certificate, EraId, Manifest, MemoryPlace};
 use twinlaw_history::{Hash, PhotoId};
 use twinlaw_store::LogPosition;
@@ -35,6 +35,11 @@ struct Absence {
     told: Vec<(NodeId, u64)>,
 }
 
+/// When each plant last read each object whole and sound from each place.
+pub(super) type ReadBacks = BTreeMap<Hash, BTreeMap<NodeId, BTreeMap<usize, u64>>>;
+
+/// A plant's word of a read-back may take this long to arrive, together with the drop that goes by it. The longest outage fits.
+const WORD_MS: u64 = 60_000;
 /// A round that began before a plant was ready has ended within this long.
 const ROUND_MS: u64 = 3_000;
 
@@ -60,6 +65,9 @@ fn copies(world: &World, object: Hash, test: impl Fn(&[u8]) -> bool) -> usize {
 impl Checker {
     /// Call this once its log has been read.
     pub(super) fn look_at_floor(&mut self, world: &World, plant: NodeId, restarted: bool) {
+        for (object, place) in world.take_sound_reads(plant) {
+            self.read_backs.entry(object).or_default().entry(plant).or_default().insert(place, world.now_ms());
+        }
         let (replica, machine) = (world.replica(plant), self.machines.get_mut(&plant).expect("the node was added"));
         let (log, floor) = (replica.store().snapshot(), &mut machine.floor);
         let (position, era) = (log.floor_position(), log.floor().map(|(_, era)| EraId::from(era)));
@@ -92,6 +100,15 @@ impl Checker {
         }
     }
 
+    /// Whether another plant has lately read an object back from enough places, and enough still have it at its full size.
+    fn may_take_a_word_for(&self, world: &World, plant: NodeId, (object, size_bytes): (Hash, u64)) -> bool {
+        let (copies_min, read_back_ms) = (world.archiving(plant).copies_min, world.read_back_ms(plant));
+        let is_recent = |read_ms: &&u64| read_back_ms > 0 && world.now_ms() <= **read_ms + read_back_ms + WORD_MS;
+        let mut readers = self.read_backs.get(&object).into_iter().flatten();
+        readers.any(|(reader, places)| *reader != plant && places.values().filter(is_recent).count() >= copies_min)
+            && copies(world, object, |bytes| bytes.len() as u64 == size_bytes) >= copies_min
+    }
+
     fn check_drop(&mut self, world: &World, plant: NodeId, earlier: u32) {
         let mut left = Holdings::default();
         left.read_log(world, world.replica(plant), world.disk(plant), &mut self.catalogue)
@@ -111,10 +128,17 @@ impl Checker {
         });
         demand!("eras", is_attested, "{plant} dropped history for {era:?}, which fewer than {needed} plants signed");
         for era in &line_of(world, Some(era.manifest))[earlier as usize..] {
-            for (object, _) in era.objects() {
+            for (object, size_bytes) in era.objects() {
                 let copies = copies(world, object, |bytes| Blocks::name_of(bytes) == object);
-                let is_safe = copies >= world.archiving(plant).copies_min;
-                demand!("eras", is_safe, "{plant} dropped history for {era:?}, with {copies} copies of {object:?}");
+                if copies < world.archiving(plant).copies_min {
+                    let is_excused = self.may_take_a_word_for(world, plant, (object, size_bytes));
+                    demand!(
+                        "eras",
+                        is_excused,
+                        "{plant} dropped history for {era:?}, with {copies} copies of {object:?}"
+                    );
+                    self.tally.add("excused: copies that rotted just after another plant had read them back", 1);
+                }
             }
         }
         let is_dropped = |it: &Thing| !left.things.contains(it) && !machine.floor.dropped_photos.contains(it);

@@ -38,6 +38,7 @@ pub(super) struct RunFacts {
     /// For each patch, the number of the call that recorded it.
     pub calls: Vec<usize>,
     pub heats: super::lots::Heats,
+    pub stamping: super::stamps::Stamping,
 }
 
 #[derive(Default)]
@@ -82,6 +83,7 @@ impl RunFacts {
             ids,
             calls,
             heats: super::lots::Heats::of(run),
+            stamping: super::stamps::Stamping::of(run),
         }
     }
 }

@@ -93,8 +93,9 @@ impl Checker {
                 Filter { fields: Fields::sought([("heat", &**heat)]).expect("it is short"), ..Filter::default() };
             let listed = BTreeSet::from_iter(world.statuses(plant, &filter).into_keys());
             demand!("lots", listed == parts, "{plant} lists {listed:?} for heat {heat}, and not {parts:?}");
-            let is_open =
-                recalls.iter().any(|it| it.ended.is_none() && it.having.iter().any(|lot| lot["heat"] == *heat));
+            let is_open = recalls
+                .iter()
+                .any(|it| it.ended.is_none() && it.having.iter().any(|lot| lot.get("heat") == Some(heat)));
             let held = parts.iter().find(|part| !is_open && is_held(part, heat));
             demand!("lots", held.is_none(), "{plant} holds {held:?} for heat {heat}, which has no open recall");
         }

@@ -15,6 +15,8 @@
 //! | `releases` | a plant never releases a part while it holds a failure or a hold for it |
 //! | `recalls` | no value counts that was taken before its gauge's recall ended |
 //! | `lots` | each part of a recalled lot is held, and none is released |
+//! | `stamps` | a release rests on a fresh stamp that is not withdrawn, and a withdrawal holds each stamped part |
+//! | `feed` | a follower of a plant's feed ends with each part's basis, or is refused for a reason |
 //! | `stated` | a result counts whole, by its last correction, and only for its own operation |
 //! | `pieces` | no piece of a shift or an order is shown until the whole is gone for good |
 //! | `delivery` | a status claims no delivery that has not happened, and a backup restores |
@@ -32,6 +34,7 @@ pub(crate) mod cost;
 mod delivery;
 pub(crate) mod eras;
 mod facts;
+pub(crate) mod feed;
 mod holdings;
 mod keepers;
 mod lots;
@@ -44,6 +47,7 @@ mod recalls;
 mod refusal;
 mod releases;
 mod saved;
+pub(crate) mod stamps;
 pub(crate) mod stated;
 mod trail;
 mod whole;
@@ -115,8 +119,10 @@ impl Machine {
 
 #[derive(Default)]
 pub(crate) struct Checker {
-    /// A plant has lost its disk before all had met, so the others may never have got their seats.
+    /// A plant has lost its disk before all had met or counted, so the others may never have got their seats.
     has_lost_a_founder: bool,
+    /// Each plant had counted all the others before any left, lost a disk or was cloned.
+    pub have_all_counted: bool,
     pub tally: Tally,
     catalogue: Catalogue,
     machines: BTreeMap<NodeId, Machine>,
@@ -135,8 +141,10 @@ pub(crate) struct Checker {
     recorded: once::Recorded,
     keepers: keepers::Keepers,
     photos: photos::Photos,
+    read_backs: eras::ReadBacks,
     releases: releases::Releases,
     pub recalls: recalls::Recalls,
+    stamps: stamps::Stamps,
     /// The heats whose recall some order has been sent to end.
     cleared_heats: BTreeSet<String>,
     forgers: BTreeSet<WriterId>,

@@ -8,10 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Domain, PhotoId};
 use twinlaw_store::Disk;
 
+/// A plant has noticed within this long that the holder of a photo is gone.
+const NOTICE_MS: u64 = 12_000;
+
 #[derive(Default)]
 pub(super) struct Photos {
     /// The places that have had each photo whole and durably while each plant held it.
     places: BTreeMap<Thing, BTreeMap<NodeId, BTreeSet<usize>>>,
+    /// When a running plant was last seen with each photo in a file.
+    held_ms: BTreeMap<Thing, u64>,
     /// Those that a plant has rightly called archived.
     archived: BTreeSet<Thing>,
 }
@@ -36,6 +41,7 @@ impl Checker {
         let files = BTreeSet::from_iter(world.replica(plant).store().photos().ids().into_iter().map(|id| id.0));
         let earlier = std::mem::replace(&mut self.machine(plant).photo_files, files.clone());
         for photo in files.union(&earlier) {
+            self.photos.held_ms.insert(*photo, world.now_ms());
             self.photos.places.entry(*photo).or_default().entry(plant).or_default().extend(places_with(world, *photo));
         }
         for photo in files.difference(&earlier) {
@@ -72,13 +78,18 @@ impl Checker {
         self.photos.archived.contains(photo)
     }
 
-    /// Whether a plant that keeps photos apart may answer for a photo that its own log lacks.
-    pub(super) fn is_kept_apart_for(&self, world: &World, plant: NodeId, photo: &Thing) -> bool {
+    /// Whether a plant that keeps photos apart may answer for a photo that its own log lacks, in a sync that began at `began_ms`.
+    pub(super) fn is_kept_apart_for(&self, world: &World, plant: NodeId, photo: &Thing, began_ms: u64) -> bool {
+        let is_held = |held_ms: &u64| {
+            began_ms <= held_ms + NOTICE_MS
+                || self.is_archived(photo)
+                || self.plants().any(|(_, it)| it.photo_files.contains(photo))
+        };
         let machine = &self.machines[&plant];
         let may_rely_on_others = !world.is_running(plant) || world.replica(plant).keeps_photos_apart();
         machine.photo_files.contains(photo)
             || machine.holdings.archived.contains(photo)
-            || (may_rely_on_others && self.photos.places.contains_key(photo))
+            || (may_rely_on_others && self.photos.held_ms.get(photo).is_some_and(is_held))
     }
 
     /// The photos that are in some plant's files, or in some place.

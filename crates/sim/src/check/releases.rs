@@ -84,6 +84,7 @@ impl Checker {
         if steps().all(|step| step["since"].is_null()) {
             self.recalls.add_order(key, of_kind("recall", "gauge"), of_kind("end-recall", "gauge"));
         }
+        self.stamps.asked_to_withdraw.extend(of_kind("recall", "stamp"));
         let ends = steps().filter(|step| step["kind"] == "end-recall");
         self.cleared_heats.extend(ends.filter_map(|step| step["having"]["heat"].as_str().map(str::to_owned)));
         self.releases.ended.extend(of_kind("lift", "part").iter().map(|part| holds_on(part)));
@@ -124,10 +125,12 @@ impl Checker {
                 demand!("releases", !is_held, "{node} released {part} while it held the failure or hold {id:?}");
             }
             self.check_release_of_a_lot(node, &tick.runs[..=index]);
+            let is_stamped = self.check_stamps_of_a_release(node, &tick.runs[..=index]);
             if !order.may_be_stale {
                 self.check_not_blind(world, node, part, decided_ms);
             }
             self.tally.add("releases accepted", 1);
+            self.tally.add("stamps: releases checked", is_stamped.into());
         }
         for run in &tick.runs {
             if self.releases.accepted(run).is_some_and(|order| order.holds.contains(&run.part)) {

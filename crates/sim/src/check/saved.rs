@@ -88,7 +88,8 @@ impl Checker {
 
     /// The node is down, and its disk has been replaced.
     pub fn on_restored(&mut self, node: NodeId, kept: Kept) {
-        self.has_lost_a_founder |= self.machines[&node].role == Role::Plant && !self.reach.is_formed;
+        self.has_lost_a_founder |=
+            self.machines[&node].role == Role::Plant && !self.reach.is_formed && !self.have_all_counted;
         let machine = self.machine(node);
         (machine.holdings, machine.photo_files, machine.saved) = (kept.holdings, kept.photo_files, kept.saved);
         (machine.is_whole, machine.losses) = (kept.is_whole || machine.role == Role::Plant, machine.losses + 1);

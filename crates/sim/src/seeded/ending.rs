@@ -59,6 +59,7 @@ impl Run {
         self.check.tally.add("seeds that end with orphans", self.check.has_orphans().into());
         self.give_up_orphans();
         self.check_archived();
+        self.withdraw_in_a_calm_fleet();
         self.unload_carriers();
         self.check_budgets();
         self.read_photos();
@@ -72,6 +73,8 @@ impl Run {
         self.check.check_recalls(&self.world);
         self.check.check_lots(&self.world);
         self.check.check_stated(&self.world);
+        self.check.check_stamps(&self.world);
+        self.let_followers_catch_up();
         for node in self.nodes() {
             self.check.check_reads(&self.world, node);
             self.check.check_log(&self.world, node);

@@ -91,6 +91,8 @@ impl Run {
             copies_min: count.min(2),
             shape: among(rng, &[TINY, Shape::default()]),
         };
+        // Only a plant that takes no other's word must find every flipped bit.
+        let reads_alone = rng.bool();
         for (index, plant) in self.plants.clone().into_iter().enumerate() {
             let (mut archiving, mut places) = (usual, Vec::from_iter(0..count));
             places.extend((rng.u8(..4) == 0).then(|| rng.usize(..count)));
@@ -103,9 +105,9 @@ impl Run {
             }
             tracing::info!("{plant} has the places {places:?}, and {archiving:?}");
             self.world.give_archive(plant, &places, archiving);
-            // No copy is lost while a plant counts on another's word of it, so a long time would leave little room for those faults.
-            let tuning = &mut self.world.config(plant).tuning;
-            tuning.read_back_ms = if count == 3 || usual.shape == TINY { 0 } else { tuning.read_back_ms.min(2_000) };
+            if reads_alone {
+                self.world.config(plant).tuning.read_back_ms = 0;
+            }
             let store = &mut self.world.options(plant).store;
             store.archive_cache_bytes = among(rng, &[0, 20_000, store.archive_cache_bytes]);
             store.name_cache_bytes = among(rng, &[0, store.name_cache_bytes]);
@@ -129,8 +131,10 @@ impl Run {
             run.world.places()[place].set_faults(&[], 0.0);
             run.world.places()[place].set_full(false);
             run.world.hang_place(place, false);
-            // An operator does what the status says of a place that has lost its id.
-            run.name_place(place);
+            // An operator does what the status says of a place that has lost its id. Plants must name new archives by themselves.
+            if run.world.places().iter().any(|place| !place.objects().is_empty()) {
+                run.name_place(place);
+            }
             run.faults.troubles.places.retain(|it| *it != place);
         });
         Some(())

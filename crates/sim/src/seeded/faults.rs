@@ -71,7 +71,7 @@ pub(super) struct Faults {
     /// The nodes whose disks are failing or full.
     pub failing: BTreeSet<NodeId>,
     /// Those whose disks ever were. Their logs may have ends without parity, where a lost sector is a loss.
-    ever_failing: BTreeSet<NodeId>,
+    pub ever_failing: BTreeSet<NodeId>,
     /// The nodes that have lost a bit or a sector. More damage near the first could be past repair, which is a loss.
     pub flipped: BTreeSet<NodeId>,
     /// Plants at whose next answer these nodes are wiped.
@@ -82,7 +82,7 @@ pub(super) struct Faults {
     clones: usize,
     pub troubles: super::eras::Troubles,
     pub departures: Vec<super::leaving::Departure>,
-    /// All plants had met before any left, lost a disk or was cloned.
+    /// All plants had met, or counted each other, before any left, lost a disk or was cloned.
     pub was_whole: bool,
 }
 

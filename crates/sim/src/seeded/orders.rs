@@ -204,6 +204,7 @@ impl Run {
         let is_hold =
             self.work.orders[index]["steps"].as_array().is_some_and(|it| it.iter().all(|it| it["kind"] == "hold"));
         let may_be_busy = !is_hold && self.is_held_up(plant);
+        let doubts = self.check.doubts_of_stamps(&self.world, plant, &self.work.orders[index]);
         let unanswered = self.work.unanswered.entry(plant).or_default();
         unanswered.add(1, sent_ms);
         let turn = unanswered.sent.len();
@@ -234,6 +235,10 @@ impl Run {
                     );
                 }
                 Err(error) if error.kind() == Code::Busy && may_be_busy => {}
+                Err(error) if error.kind() == Code::BadInput => {
+                    let later = run.check.doubts_of_stamps(&run.world, plant, &run.work.orders[index]);
+                    run.check.check_refusal_of_a_stamp(plant, &error, &[doubts, later].concat());
+                }
                 Err(error)
                     if !is_hold
                         && run.has_made_way_for_a_hold(plant, sent_ms, &error)

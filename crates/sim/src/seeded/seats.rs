@@ -35,8 +35,15 @@ impl Run {
 
     pub(super) fn note_a_whole_fleet(&mut self) {
         // A disk that is lost before `found` has ended makes that need force.
-        self.faults.was_whole |=
-            !self.world.is_being_founded() && self.check.reach.is_formed && self.harmed_and_unharmed().0 == 0;
+        if self.world.is_being_founded() || self.harmed_and_unharmed().0 > 0 {
+            return;
+        }
+        let counts_all = |plant: &NodeId| {
+            let counted = || self.world.core(*plant).as_plant().counted_plants().len();
+            self.world.is_running(*plant) && self.world.replica(*plant).is_ready() && counted() == self.plants.len()
+        };
+        self.check.have_all_counted |= self.plants.iter().all(counts_all);
+        self.faults.was_whole |= self.check.reach.is_formed || self.check.have_all_counted;
     }
 
     pub(super) fn await_seats(&mut self) {

@@ -1,7 +1,7 @@
 //! What a seed draws before it starts. Each leaves out about half of the kinds of fault, since a mix of all of them
 //! seldom lets any one get far.
 
-use super::{Run, Theme, faults, work};
+use super::{Run, Theme, faults, followers, stamps, work};
 use crate::{NodeId, Site, Timing, draw_tuning};
 use fastrand::Rng;
 use twinlaw_exchange::Tuning;
@@ -59,7 +59,8 @@ impl Shape {
         let themed =
             faults::ACTIONS.iter().chain(faults::LOSSES).filter(|it| theme.is_some_and(|theme| theme.has(it.0)));
         themed.for_each(|action| deck.extend(std::iter::repeat_n(*action, among(rng, &[4, 8, 16]))));
-        let has_eras = matches!(theme, Some(Theme::Eras | Theme::Photos));
+        let has_eras =
+            matches!(theme, Some(Theme::Eras | Theme::Photos)) || (theme == Some(Theme::Stamps) && rng.bool());
         for action in super::eras::FAULTS.iter().filter(|_| has_eras) {
             deck.extend(std::iter::repeat_n(*action, among(rng, &[0, 0, 3, 8])));
         }
@@ -72,6 +73,12 @@ impl Shape {
         }
         if theme == Some(Theme::Photos) {
             deck.extend(std::iter::repeat_n(super::patches::PHOTOGRAPH, deck.len() / 4));
+        }
+        if theme == Some(Theme::Stamps) {
+            let share = deck.len() / 16;
+            for (shares, action) in [(2, stamps::STAMP), (1, stamps::WITHDRAW), (3, followers::FOLLOW)] {
+                deck.extend(std::iter::repeat_n(action, shares * share));
+            }
         }
         if theme == Some(Theme::Beats) {
             deck.extend(std::iter::repeat_n(super::beats::FAULT, deck.len() / 16));
@@ -150,7 +157,8 @@ impl Run {
         self.tablets.clone().into_iter().for_each(|tablet| self.draw_peers(tablet));
         self.world.nodes().for_each(|node| self.start(node));
         self.tablets.clone().into_iter().for_each(|tablet| self.draw_work_list(tablet, true));
-        if self.one_in(3) || (self.shape.theme == Some(Theme::Photos) && !self.one_in(4)) {
+        let is_finalised_mostly = matches!(self.shape.theme, Some(Theme::Photos | Theme::Stamps));
+        if self.one_in(3) || (is_finalised_mostly && !self.one_in(4)) {
             self.finalise_from_the_start();
         }
         self.look_at_all();

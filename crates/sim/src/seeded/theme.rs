@@ -21,6 +21,8 @@ pub enum Theme {
     Budgets,
     /// Finalised fleets with faulty archives and many photos, which lose disks and sites. Half have tablets with tiny budgets.
     Photos,
+    /// Finalised fleets that stamp parts, withdraw keys and follow feeds, and lose disks. Half have faulty archives.
+    Stamps,
     /// Large fleets whose sites keep a beat through splits, so that questions and echoes go by letter.
     Beats,
     /// Hung disks, slow lines, plants that hear nothing, and plants that hand over and stop.
@@ -49,7 +51,7 @@ impl Theme {
             ],
             Theme::Links => &["partition", "one-way cut", "dropped connections", "pause", "release behind a split"],
             Theme::Sites => &["site cut off", "site without power", "site destroyed", "rollback beside a keeper"],
-            Theme::Eras => &["wipe", "restore", "partition", "power loss in a job"],
+            Theme::Eras | Theme::Stamps => &["wipe", "restore", "partition", "power loss in a job"],
             Theme::Photos => &["wipe", "restore", "partition", "site cut off", "site destroyed", "power loss in a job"],
             Theme::Budgets => &["site cut off", "full disk", "failing writes", "power loss in a job"],
             Theme::Beats => &["one-way cut", "dropped connections", "pause"],

@@ -35,6 +35,9 @@ pub(super) const ACTIONS: &[(usize, Action)] = &[
     (1, ("work: more than a batch takes", Run::overflow)),
     (1, ("work: decree", Run::decree)),
     (1, ("work: clear a suffix", Run::clear_suffix)),
+    (4, super::followers::FOLLOW),
+    (1, super::stamps::STAMP),
+    (1, super::stamps::WITHDRAW),
 ];
 
 #[derive(Default)]
@@ -44,6 +47,8 @@ pub(super) struct Work {
     pub logs: BTreeMap<NodeId, super::loads::Log>,
     pub orders: Vec<serde_json::Value>,
     pub unanswered: std::collections::BTreeMap<NodeId, super::orders::Unanswered>,
+    pub followers: Vec<crate::check::feed::Follower>,
+    pub people: Vec<crate::check::stamps::Person>,
     decrees: Decrees,
     /// The root has sealed the decree that finalises the fleet.
     is_finalised: bool,

@@ -2,11 +2,14 @@
 
 use super::{NodeId, World};
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::{fmt, io};
+use twinlaw_archive::Blocks;
 use twinlaw_archive::{Archive, MemoryPlace, Place};
+use twinlaw_history::Hash;
 use twinlaw_runtime::{Archiving, Replica, Result};
 
 pub(super) struct Places {
@@ -40,6 +43,8 @@ pub struct Reads {
     pub whole_bytes: AtomicU64,
     /// A simulated read is over at once, so only a test adds to this, to stand for a slow link.
     pub arrived_bytes: AtomicU64,
+    /// The objects that it has been given whole and sound, each with its place, since a checker last took these.
+    sound: Mutex<BTreeSet<(Hash, usize)>>,
 }
 
 /// How long a plant waits for a place before it takes that for dead.
@@ -90,7 +95,12 @@ impl Mount {
 
 impl Place for Mount {
     fn get(&self, name: &str) -> io::Result<Bytes> {
-        self.reach()?.get(name).inspect(|bytes| _ = self.reads.whole_bytes.fetch_add(bytes.len() as u64, Relaxed))
+        let bytes = self.reach()?.get(name)?;
+        self.reads.whole_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        let object = name.starts_with("objects/").then(|| Blocks::name_of(&bytes));
+        let sound = object.filter(|object| name.ends_with(&object.to_string()));
+        self.reads.sound.lock().expect("one thread runs").extend(sound.map(|object| (object, self.number)));
+        Ok(bytes)
     }
 
     fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
@@ -172,6 +182,15 @@ impl World {
 
     pub fn archive_reads(&self, plant: NodeId) -> &Reads {
         &self.nodes[plant.0].mounts.reads
+    }
+
+    /// The objects that a plant has read whole and sound since the last call, each with its place.
+    pub(crate) fn take_sound_reads(&self, plant: NodeId) -> BTreeSet<(Hash, usize)> {
+        std::mem::take(&mut self.archive_reads(plant).sound.lock().expect("one thread runs"))
+    }
+
+    pub(crate) fn read_back_ms(&self, plant: NodeId) -> u64 {
+        self.nodes[plant.0].config.tuning.read_back_ms
     }
 
     /// It has each object that a plant ever tried to write.

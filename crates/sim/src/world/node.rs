@@ -242,7 +242,7 @@ impl World {
     /// Whether a plant may be between its last look at the archive and a drop.
     pub(crate) fn may_be_dropping(&self, plant: NodeId) -> bool {
         self.is_running(plant)
-            && (!self.has_no_jobs(plant) || self.is_paused(plant) || self.core(plant).as_plant().counts_on_copies())
+            && (!self.has_no_jobs(plant) || self.is_paused(plant) || self.core(plant).as_plant().is_dropping())
     }
 
     pub(crate) fn core(&self, node: NodeId) -> &Core {
@@ -304,6 +304,7 @@ impl World {
             seed,
             machine.options.clone(),
         );
+        let opened = opened.inspect(Replica::save_feed_lives);
         let mark = machine.is_new.then_some(twinlaw_runtime::Provenance::New);
         let opened = opened.and_then(|replica| replica.settle_provenance(mark).map(|()| replica));
         let started = opened.map(|replica| {

@@ -784,6 +784,25 @@ fn a_plant_that_takes_anothers_word_for_an_era_still_finds_a_missing_copy() {
 }
 
 #[test]
+fn a_plant_takes_anothers_word_for_an_era_for_five_minutes_at_most() {
+    let mut aged = Aged::new(0);
+    let [first, _, late] = aged.plants;
+    aged.world.config(late).archiving.budget_bytes += 256 << 10;
+    aged.restart();
+    aged.age();
+    let floor = aged.world.replica(first).store().snapshot().floor().unwrap().1.clone();
+    assert!(aged.world.status(late).unwrap().archive.unwrap().floor_era < floor.era());
+    aged.world.run_for(300_000);
+    let rotten = Vec::from_iter(floor.objects().map(|(object, _)| format!("objects/{object:.2}/{object}")));
+    aged.world.places()[0].edit(|all| {
+        let rot = |bytes: &mut bytes::Bytes| *bytes = bytes.iter().map(|byte| !byte).collect();
+        all.iter_mut().filter(|(name, _)| rotten.contains(name)).for_each(|(_, bytes)| rot(bytes));
+    });
+    aged.age();
+    assert_eq!(twinlaw_archive::Archive::new(vec![aged.world.places()[0].clone()]).faults(&floor).count(), 0);
+}
+
+#[test]
 fn the_status_gives_the_stores_present_size_while_an_archive_hangs() {
     let mut aged = Aged::new(0);
     let (plant, mut rng) = (aged.plants[0], fastrand::Rng::with_seed(1));

@@ -10,6 +10,8 @@ const EXERCISED: &[&str] = &[
     "fault: lost cause",
     "fault: lost sector",
     "fault: rollback in a calm fleet",
+    "feed: followers that were level",
+    "feed: refusals",
     "invalid suffixes refused",
     "orders accepted",
     "orders acknowledged with copies",
@@ -73,6 +75,20 @@ fn the_first_seeds_with_photos_kept_apart_keep_every_promise() {
     for wanted in ["photos: let go by a plant", "photos: read at the end"] {
         assert!(tally.count(wanted) > 0, "no seed had {wanted}");
     }
+}
+
+#[test]
+fn the_first_seeds_with_stamps_and_followers_keep_every_promise() {
+    let mut tally = Tally::default();
+    let wanted = ["stamps: releases checked", "stamps: parts held for a withdrawal", "feed: pages from an archive"];
+    for seed in 0..200 {
+        println!("seed {seed}");
+        tally.merge(&twinlaw_sim::run(seed, Some(twinlaw_sim::Theme::Stamps)).tally);
+        if seed >= 19 && wanted.iter().all(|wanted| tally.count(wanted) > 0) {
+            return;
+        }
+    }
+    panic!("the seeds lacked one of {wanted:?}");
 }
 
 #[test]

@@ -76,10 +76,9 @@ impl Drops {
 }
 
 impl PlantCore {
-    /// Whether this plant may yet drop history on the strength of copies that have been looked at already.
-    pub fn counts_on_copies(&self) -> bool {
-        let is_fresh = |it: &Heard| self.now.steady_ms < it.until_ms && !it.places.is_empty();
-        self.eras.as_ref().is_some_and(|eras| eras.drops.is_under_way() || eras.drops.heard.values().any(is_fresh))
+    /// Whether this plant is between the first step of a drop and the last.
+    pub fn is_dropping(&self) -> bool {
+        self.eras.as_ref().is_some_and(|eras| eras.drops.is_under_way())
     }
 
     pub(in crate::core) fn on_read_back(&mut self, era: EraId, places: Vec<Hash>) {
