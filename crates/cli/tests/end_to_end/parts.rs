@@ -25,7 +25,7 @@ fn a_late_failure_turns_a_release_into_an_escape_everywhere() {
     }
     assert_eq!(site.run("record --data early good.csv --part PN-1/SN-1").ok(), "saved 1 patch\n");
     site.run("record --data late bad.jsonl").ok();
-    assert!(site.run("status --data early").ok().contains("1 entry saved here, and not yet held by a plant"));
+    assert!(site.run("status --data early").ok().contains("2 entries saved here, and not yet held by a plant"));
     site.run(&format!("sync --data early {}", lyon.address)).ok();
     assert!(site.run("status --data early").ok().contains("all that was saved here is held by a plant"));
     let released = site.run("order --data lyon release.json --json").json();
@@ -87,14 +87,15 @@ fn a_file_or_a_key_is_recorded_once() {
     for name in ["a.csv", "b.csv"] {
         assert!(site.run(&format!("record --data bay-1 {name}")).ok().contains("already recorded"));
     }
-    assert_eq!(tablet.reading("P")["entries"], 1);
+    // Each load that saves the value also notes its file.
+    assert_eq!(tablet.reading("P")["entries"], 2);
     site.run("record --data bay-1 a.csv --again").ok();
 
     let headers = [("Authorization", &*format!("Bearer {}", tablet.token)), ("Idempotency-Key", "k")];
     let post = |text| tablet.call_with("POST", "/v1/patches", &headers, json_lines(&[note("P", text)]).as_bytes());
     assert_eq!(post("one").json()["ids"], post("one").json()["ids"]);
     post("two").is_problem(409, "key-reused", &[]);
-    assert_eq!(tablet.reading("P")["entries"], 3);
+    assert_eq!(tablet.reading("P")["entries"], 5);
 }
 
 #[test]
