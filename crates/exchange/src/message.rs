@@ -73,6 +73,10 @@ pub(crate) enum Message {
     Place(Place),
     /// Why the sender, a plant, leaves its roles to others, or none once it takes them again.
     Unfit(Option<crate::Unfit>),
+    /// The address of the sender's own end of the link. If the receiver sees another, something stands between them.
+    Socket(String),
+    /// The sender's pings have gone unanswered for a while, and it has heard nothing else from the receiver.
+    Unheard,
     /// Means nothing. It opens a long link's windows before a shift needs them.
     Filler(Bytes),
     /// Asks a plant for its copies of these blocks of the archive.
@@ -277,6 +281,8 @@ cbor_enum!(Message, "a kind of message" {
     24 => Route(route),
     25 => Place(place),
     170 => Unfit(cause),
+    230 => Socket(address),
+    231 => Unheard,
     26 => Filler(bytes),
     41 => Ask(ask),
     42 => Echo(echo),

@@ -311,6 +311,8 @@ pub enum Command {
     Dial { link: LinkId, address: String },
     Send { link: LinkId, channel: Channel, message: Bytes },
     Close(LinkId),
+    /// Asks for [`Exchange::on_acknowledged`]. A network that cannot tell does nothing.
+    Sound(LinkId),
 }
 
 pub enum Output {

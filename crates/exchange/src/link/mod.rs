@@ -3,6 +3,7 @@
 mod codec;
 mod pulse;
 mod rise;
+pub(crate) mod silence;
 #[cfg(test)]
 mod tests;
 
@@ -39,6 +40,8 @@ pub struct Ends {
     /// Where this node listens, if the peer could not tell that from where the link comes from.
     pub listen: Option<String>,
     pub is_brokered: bool,
+    /// Between two plants, the addresses of the socket for urgent messages: this node's, and the other end's.
+    pub addresses: Option<[String; 2]>,
     /// The handshake has shown that the peer's program is from before 0.3.0, and so reads only the
     /// [earlier formats](twinlaw_history::Formats::EARLIER).
     pub is_old: bool,
@@ -69,6 +72,7 @@ pub(crate) struct Link {
     pub opened_ms: u64,
     pub greeted_ms: u64,
     pub pulse: Pulse,
+    pub silence: silence::Silence,
     pub place: Option<Place>,
     /// The longest chain of messages, each sent after the one before arrived, that has reached this end.
     pub hops: u64,
@@ -123,6 +127,7 @@ impl Link {
             opened_ms: now_ms,
             greeted_ms: 0,
             pulse: Pulse::new(now_ms),
+            silence: Default::default(),
             place: None,
             hops: 0,
             bytes_sent: 0,
@@ -170,6 +175,7 @@ impl Link {
             (true, false) => Worth::Plain,
             (true, true) => Worth::Vouched,
         };
+        self.silence.on_pong();
         self.pulse.on_pong(now_ms.saturating_sub(sent_ms));
         self.pulse.on_sample(sent_ms, worth, now_ms);
     }
@@ -204,7 +210,17 @@ impl Link {
     }
 
     pub fn is_responsive(&self, now_ms: u64) -> bool {
-        if self.mesh { self.pulse.unanswered_ms(now_ms) < PLANT_SILENT_MS } else { !self.is_dead(now_ms) }
+        if !self.mesh {
+            return !self.is_dead(now_ms);
+        }
+        let is_unheard = self.silence.is_unheard(self.pulse.round_trip_ms().unwrap_or(0), now_ms);
+        self.pulse.unanswered_ms(now_ms) < PLANT_SILENT_MS && !is_unheard
+    }
+
+    /// Whether its plant is silent, though that plant's machine still takes what is sent.
+    pub fn is_paused(&self, now_ms: u64) -> bool {
+        let unanswered_ms = self.pulse.unanswered_ms(now_ms);
+        unanswered_ms >= PLANT_SILENT_MS && !self.ends.is_brokered && self.silence.is_machine_alive(unanswered_ms, now_ms)
     }
 
     /// Its peer may have given up on the handshake, and then neither end would dial again until it timed out.
@@ -232,6 +248,8 @@ pub struct PlantLink<'a> {
     pub site: Option<&'a str>,
     pub heard_ms: u64,
     pub responsive: bool,
+    /// It is silent, but its machine is not, so it has not been cut off.
+    pub is_paused: bool,
     /// It has caught up since it started.
     pub ready: bool,
     /// Why it has said that it should have no role.

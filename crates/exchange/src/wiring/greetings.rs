@@ -112,6 +112,7 @@ impl Exchange {
                 return;
             }
             self.ping(id);
+            self.tell_own_address(id);
             self.roster.on_greeted(&self.node, id);
             self.dialler.introduce(&mut self.node, id, hello.plant.and_then(|plant| plant.listen));
             self.node.mesh.push(id);

@@ -130,6 +130,7 @@ impl Exchange {
             distance: link.pulse.distance(),
             heard_ms: link.pulse.heard_ms(),
             responsive: link.is_responsive(self.node.now.steady_ms),
+            is_paused: link.is_paused(self.node.now.steady_ms),
             ready: link.peer_ready,
             unfit: link.unfit,
             caught_up: link.opening.caught_up && link.vouch.introduced && self.held.has_copied(*id),
@@ -158,6 +159,7 @@ impl Exchange {
         for id in self.node.link_ids(|link| link.is_dead(now_ms)) {
             self.hang_up(id, "the peer fell silent");
         }
+        self.sweep_silences();
         self.spread.quiet_links(&self.node).into_iter().for_each(|id| self.ping(id));
         self.spread.warm_a_link(&mut self.node, &self.fetch);
         self.spread.on_sweep(&self.node);

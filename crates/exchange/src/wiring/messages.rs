@@ -115,6 +115,10 @@ impl Exchange {
             Message::Neighbours(_) => return Err("only a plant tells a tablet of its neighbours"),
             Message::UnsavedHistory(reason) => self.on_unsaved_history(id, reason)?,
             Message::Unfit(cause) => self.on_unfit(id, cause),
+            Message::Socket(theirs) => {
+                link.silence.is_indirect = link.ends.addresses.as_ref().is_none_or(|[_, seen]| *seen != theirs)
+            }
+            Message::Unheard if link.mesh => self.on_unheard(id),
             Message::Probe(hash) if both_whole => self.on_history_hash(id, hash, false),
             Message::Compare { opening, spans } if both_whole => self.on_compare(id, opening, spans)?,
             Message::Keep(parcel) if link.mesh => self.on_keep(id, parcel),
@@ -169,6 +173,7 @@ impl Exchange {
                 self.roll_calls.on_presence(&mut self.node, id, number, presence)
             }
             Message::Probe(_)
+            | Message::Unheard
             | Message::RollCall(_)
             | Message::Presence { .. }
             | Message::Census { .. }

@@ -30,6 +30,7 @@ mod openings;
 mod photo_search;
 mod photos;
 mod referrals;
+mod silences;
 mod spreading;
 mod status;
 mod sweeps;

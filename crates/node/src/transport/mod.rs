@@ -3,6 +3,7 @@
 //! Between two plants a link is two sockets, so that a tick never waits behind a pack or a pack's lost packet. Any
 //! other link is one socket, on which urgent messages go first.
 
+mod acknowledged;
 mod aside;
 mod broker;
 mod gulp;
@@ -197,6 +198,10 @@ impl Network for Transport {
             outbox.end(Ending::ClosedHere);
         }
     }
+
+    fn last_acknowledged(&self, link: LinkId) -> Option<std::time::Duration> {
+        self.outbox(link)?.sounder.get()?.last_acknowledged()
+    }
 }
 
 impl Driver {
@@ -381,7 +386,11 @@ impl Context {
             self.outpost.on_met(peer.id());
         }
         let is_old = tls::has_old_peer(&sockets[0].stream);
-        self.events.link_up(link, peer, Ends { remote_ip, listen, is_brokered: !is_direct, is_old });
+        let urgent = sockets.iter().find(|it| it.carries == Carries::Urgent).map(|it| &it.stream.get_ref().0.socket);
+        let text = |address: io::Result<SocketAddr>| address.ok().map(|it| format!("{}:{}", it.ip().to_canonical(), it.port()));
+        let addresses = urgent.and_then(|it| Some([text(it.local_addr())?, text(it.peer_addr())?]));
+        urgent.into_iter().for_each(|socket| _ = outbox.sounder.set(acknowledged::Sounder::of(socket)));
+        self.events.link_up(link, peer, Ends { remote_ip, listen, is_brokered: !is_direct, addresses, is_old });
         self.traffic.links.inc();
         let reason = pump::run(self, link, outbox, share, sockets).await;
         self.traffic.links.dec();

@@ -50,6 +50,8 @@ pub(super) struct Outbox {
     ending: SetOnce<Ending>,
     node_bytes: Arc<AtomicUsize>,
     peer_bytes: Arc<AtomicUsize>,
+    /// Of the socket for urgent messages, between two plants.
+    pub sounder: std::sync::OnceLock<super::acknowledged::Sounder>,
 }
 
 impl Outbox {
@@ -61,6 +63,7 @@ impl Outbox {
             ending: SetOnce::new(),
             node_bytes,
             peer_bytes,
+            sounder: Default::default(),
         }
     }
 

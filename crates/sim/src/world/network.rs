@@ -243,6 +243,12 @@ impl World {
                 self.schedule(delay_ms, super::Event::Network(Event::Dialled((process, link), target)));
             }
             Command::Send { link, channel, message } => self.send((process, link), channel, message),
+            Command::Sound(link) => {
+                let peer = self.network.open.get(&(process, link)).map(|inbox| inbox.peer.0);
+                if peer.is_some_and(|peer| self.is_alive(peer) && !self.is_cut(process.node, peer.node)) {
+                    self.input(process, move |core| core.exchange().on_acknowledged(link, 0));
+                }
+            }
             Command::Close(link) => {
                 if let Some(peer) = self.network.open.get(&(process, link)).map(|inbox| inbox.peer) {
                     self.link_down((process, link), "the link was closed here");

@@ -186,6 +186,28 @@ fn plants_that_are_cut_off_answer_holds_within_two_seconds_even_behind_a_release
 }
 
 #[test]
+fn a_plant_that_hears_all_and_is_not_heard_answers_holds_within_two_seconds() {
+    for (mute, after_ms) in (0..6).flat_map(|mute| [0, 700, 2_000, 4_000].map(|ms| (mute, ms))) {
+        let (mut world, plants) = fleet();
+        plants.iter().filter(|it| **it != plants[mute]).for_each(|other| world.cut_one_way(plants[mute], *other));
+        world.run_for(after_ms);
+        let (taken_ms, answer) = timed(&mut world, |world| world.order(plants[mute], &hold("A")).unwrap());
+        assert!(answer.copies == 1 && taken_ms <= 2_000, "plant {mute} after {after_ms} ms: {taken_ms} ms");
+    }
+}
+
+#[test]
+fn a_pause_of_a_plant_or_of_all_the_others_costs_no_hold_its_copies() {
+    for (is_own, after_ms) in [false, true].into_iter().flat_map(|is_own| [0, 700, 2_000, 3_900].map(|ms| (is_own, ms))) {
+        let (mut world, plants) = fleet();
+        let paused = if is_own { &plants[..1] } else { &plants[1..] };
+        paused.iter().for_each(|plant| world.pause(*plant, 4_000));
+        world.run_for(after_ms);
+        assert!(world.order(plants[0], &hold("A")).unwrap().copies >= 3, "{is_own} after {after_ms} ms");
+    }
+}
+
+#[test]
 fn a_plant_that_has_handed_over_is_missed_by_nobody() {
     for stopping in 1..6 {
         let (mut world, plants) = fleet();

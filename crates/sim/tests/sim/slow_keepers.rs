@@ -5,16 +5,11 @@ use twinlaw_runtime::Code;
 use twinlaw_sim::{Site, World};
 
 #[test]
-fn an_order_waits_for_keepers_that_stall_unless_it_is_a_plain_hold() {
-    let revision = serde_json::json!({"kind": "revise", "part": "P", "revision": "A", "characteristics": []});
-    let revision = serde_json::json!({"key": "second", "by": "quality", "steps": [revision]}).to_string();
-    let insisting = hold("second").replacen('{', r#"{"min_copies":2,"#, 1);
-    for (order, copies) in [(revision, 3..=5), (insisting, 3..=5), (hold("second"), 1..=1)] {
-        let (mut world, plant, others) = fleet::<4>();
-        others.iter().for_each(|other| world.pause(*other, 4_000));
-        world.run_for(2_000);
-        assert!(copies.contains(&world.order(plant, &order).unwrap().copies), "{order}");
-    }
+fn an_order_waits_for_keepers_that_stall() {
+    let (mut world, plant, others) = fleet::<4>();
+    others.iter().for_each(|other| world.pause(*other, 4_000));
+    world.run_for(2_000);
+    assert!(world.order(plant, &hold("second")).unwrap().copies >= 3);
 }
 
 #[test]

@@ -18,7 +18,7 @@ use twinlaw_replica::{Code, Error};
 const COPY_MS_MAX: u64 = 30_000;
 /// The longest that it waits for a plant that is catching up after a start or a split, which may take that plant minutes.
 const STARTING_MS_MAX: u64 = 2_000;
-/// From when a hold came, the longest that its answer waits for plants that have fallen silent. The hold is in force meanwhile.
+/// From when a hold came, the longest that its answer waits for plants whose machines have fallen silent. The hold is in force meanwhile.
 const SILENT_MS_MAX: u64 = 1_200;
 /// How many plants are asked for a copy while no quorum is in reach.
 const STAND_INS: usize = 2;
@@ -188,8 +188,8 @@ impl PlantCore {
         self.choose_stand_ins();
         let possible = [self.possible_copies(|_| true), self.possible_copies(|plant| plant.ready)];
         // A plant that is still heard may take over the links of a broker that has fallen silent.
-        let hears_a_plant = self.plant.keepers.reach.all().any(|plant| plant.responsive);
-        let is_cut_off = !hears_a_plant || self.possible_copies(|plant| plant.responsive || plant.is_brokered) < 2;
+        let hears_a_plant = self.plant.keepers.reach.all().any(Neighbour::is_reached);
+        let is_cut_off = !hears_a_plant || self.possible_copies(|plant| plant.is_reached() || plant.is_brokered) < 2;
         self.settle_groups(|core, group| {
             if is_cut_off {
                 core.answer_holds_without_silent_plants(group);
@@ -228,7 +228,7 @@ impl PlantCore {
         if !group.orders.iter().any(|(submitted, _)| is_due(submitted)) {
             return;
         }
-        let is_heard = |id: &WriterId| keepers.reach.get(*id).is_some_and(|plant| plant.responsive);
+        let is_heard = |id: &WriterId| keepers.reach.get(*id).is_some_and(Neighbour::is_reached);
         let mut asked = keepers.stand_ins.iter().chain(&keepers.lists.now.keepers.plants);
         if !keepers.stand_ins.iter().any(is_heard) || asked.any(|id| self.has(*id, tick)) {
             let (holders, sites) = (self.holders(tick), self.sites_with(tick));

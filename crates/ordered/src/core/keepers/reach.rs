@@ -19,6 +19,8 @@ pub(super) struct Neighbour {
     pub round_trip_ms: Option<u64>,
     /// It is linked, and has spoken lately.
     pub responsive: bool,
+    /// It is silent, but its machine is not.
+    pub is_paused: bool,
     /// Its link goes through another plant, so its silence may be only that plant's.
     pub is_brokered: bool,
     pub ready: bool,
@@ -41,6 +43,11 @@ impl Neighbour {
     /// How long it should take to say that it has a tick.
     pub fn answer_ms(&self) -> Option<u64> {
         Some(self.round_trip_ms? + self.commit_ms)
+    }
+
+    /// Whether there is evidence that what this plant sends still gets there.
+    pub fn is_reached(&self) -> bool {
+        self.responsive || self.is_paused
     }
 
     /// Whether it could be a keeper now.
@@ -85,6 +92,7 @@ impl Reach {
                     start,
                     round_trip_ms,
                     responsive,
+                    is_paused: link.is_paused,
                     is_brokered: link.is_brokered,
                     busy,
                     commit_ms: link.commit_ms,
@@ -114,7 +122,7 @@ impl Reach {
                 self.failed.remove(&start);
             }
             if now_ms < old.stays_ms && !linked.contains(&old.id) {
-                self.starts.insert(start, Neighbour { responsive: false, ..old });
+                self.starts.insert(start, Neighbour { responsive: false, is_paused: false, ..old });
             }
         }
         self.failed.retain(|start| self.starts.contains_key(start));
