@@ -33,7 +33,8 @@ pub fn cbor(input: &[u8]) -> Option<()> {
         Decree,
         Sighting,
         Missing,
-        Prefix
+        Prefix,
+        twinlaw_runtime::Opinion
     )
 }
 

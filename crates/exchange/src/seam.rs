@@ -308,8 +308,15 @@ impl<T> Job<T> {
 /// What the network is asked to do.
 #[derive(Debug)]
 pub enum Command {
-    Dial { link: LinkId, address: String },
-    Send { link: LinkId, channel: Channel, message: Bytes },
+    Dial {
+        link: LinkId,
+        address: String,
+    },
+    Send {
+        link: LinkId,
+        channel: Channel,
+        message: Bytes,
+    },
     Close(LinkId),
     /// Asks for [`Exchange::on_acknowledged`]. A network that cannot tell does nothing.
     Sound(LinkId),
@@ -341,6 +348,10 @@ pub enum Notice {
     Eras(PlantStart, Bytes),
     /// What a plant has [said](Exchange::say_read_back) of reading an era back.
     ReadBack(twinlaw_archive::EraId, Vec<twinlaw_history::Hash>),
+    /// A mate waits for [`Exchange::opine`].
+    Consulted(LinkId, crate::Consultation),
+    /// The answer to [`Exchange::consult`].
+    Opined { mate: LinkId, number: u64, opinions: Vec<Option<Bytes>> },
     /// A tablet's question waits for [`Exchange::ask_sureties`].
     SuretiesWanted,
     /// A plant has told this tablet that these would outlive any one site.

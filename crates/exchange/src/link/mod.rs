@@ -220,7 +220,9 @@ impl Link {
     /// Whether its plant is silent, though that plant's machine still takes what is sent.
     pub fn is_paused(&self, now_ms: u64) -> bool {
         let unanswered_ms = self.pulse.unanswered_ms(now_ms);
-        unanswered_ms >= PLANT_SILENT_MS && !self.ends.is_brokered && self.silence.is_machine_alive(unanswered_ms, now_ms)
+        unanswered_ms >= PLANT_SILENT_MS
+            && !self.ends.is_brokered
+            && self.silence.is_machine_alive(unanswered_ms, now_ms)
     }
 
     /// Its peer may have given up on the handshake, and then neither end would dial again until it timed out.

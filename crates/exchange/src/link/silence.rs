@@ -29,7 +29,8 @@ impl Silence {
 
     /// Whether the peer's own machine has taken bytes lately, and since the ping that is `unanswered_ms` old.
     pub fn is_machine_alive(&self, unanswered_ms: u64, now_ms: u64) -> bool {
-        !self.is_indirect && self.acknowledged_ms.is_some_and(|at_ms| now_ms - at_ms <= unanswered_ms.min(PLANT_SILENT_MS))
+        !self.is_indirect
+            && self.acknowledged_ms.is_some_and(|at_ms| now_ms - at_ms <= unanswered_ms.min(PLANT_SILENT_MS))
     }
 
     /// Whether the peer should be told now that it is not heard.
@@ -72,6 +73,9 @@ mod tests {
     fn a_peer_is_told_once_in_each_silence() {
         let mut silence = Silence::default();
         let told = [(600, 600), (700, 700), (3_000, 3_000), (700, 4_000)];
-        assert_eq!(told.map(|(unanswered_ms, now_ms)| silence.takes_telling(unanswered_ms, now_ms)), [false, true, false, true]);
+        assert_eq!(
+            told.map(|(unanswered_ms, now_ms)| silence.takes_telling(unanswered_ms, now_ms)),
+            [false, true, false, true]
+        );
     }
 }

@@ -100,6 +100,10 @@ impl Spread {
         &self.sites
     }
 
+    pub fn is_large(&self, now_ms: u64) -> bool {
+        self.spared.is_large(now_ms)
+    }
+
     pub fn holders(&self) -> &Holders {
         &self.holders
     }

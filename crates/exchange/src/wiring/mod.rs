@@ -11,6 +11,7 @@ mod budget;
 mod builds;
 mod census;
 mod cold;
+mod consulting;
 mod enclosed;
 mod fallback;
 mod fates;
@@ -40,6 +41,7 @@ mod transfers;
 mod waking;
 mod watches;
 
+pub use consulting::Consultation;
 pub use fleet::CALLERS_MS;
 pub(crate) use jobs::Part;
 pub(crate) use node::Node;

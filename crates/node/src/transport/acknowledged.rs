@@ -19,7 +19,8 @@ impl Sounder {
         // SAFETY: the kernel writes at most `size` bytes, and any bytes make a `tcp_info`. A closed descriptor gives an error.
         #[allow(unsafe_code)]
         let (outcome, info) = unsafe {
-            let outcome = libc::getsockopt(self.0, libc::SOL_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut size);
+            let outcome =
+                libc::getsockopt(self.0, libc::SOL_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut size);
             (outcome, info.assume_init())
         };
         (outcome == 0).then(|| Duration::from_millis(info.tcpi_last_ack_recv.into()))

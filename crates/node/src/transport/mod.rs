@@ -387,7 +387,9 @@ impl Context {
         }
         let is_old = tls::has_old_peer(&sockets[0].stream);
         let urgent = sockets.iter().find(|it| it.carries == Carries::Urgent).map(|it| &it.stream.get_ref().0.socket);
-        let text = |address: io::Result<SocketAddr>| address.ok().map(|it| format!("{}:{}", it.ip().to_canonical(), it.port()));
+        let text = |address: io::Result<SocketAddr>| {
+            address.ok().map(|it| format!("{}:{}", it.ip().to_canonical(), it.port()))
+        };
         let addresses = urgent.and_then(|it| Some([text(it.local_addr())?, text(it.peer_addr())?]));
         urgent.into_iter().for_each(|socket| _ = outbox.sounder.set(acknowledged::Sounder::of(socket)));
         self.events.link_up(link, peer, Ends { remote_ip, listen, is_brokered: !is_direct, addresses, is_old });

@@ -35,6 +35,7 @@ mod regressions;
 mod resting;
 mod scripted;
 mod seeds;
+mod sharing;
 mod shelves;
 mod showing;
 mod sick_plants;

@@ -198,7 +198,8 @@ fn a_plant_that_hears_all_and_is_not_heard_answers_holds_within_two_seconds() {
 
 #[test]
 fn a_pause_of_a_plant_or_of_all_the_others_costs_no_hold_its_copies() {
-    for (is_own, after_ms) in [false, true].into_iter().flat_map(|is_own| [0, 700, 2_000, 3_900].map(|ms| (is_own, ms))) {
+    for (is_own, after_ms) in [false, true].into_iter().flat_map(|is_own| [0, 700, 2_000, 3_900].map(|ms| (is_own, ms)))
+    {
         let (mut world, plants) = fleet();
         let paused = if is_own { &plants[..1] } else { &plants[1..] };
         paused.iter().for_each(|plant| world.pause(*plant, 4_000));
