@@ -56,7 +56,7 @@ impl Fetch {
                     left.push(it.transfer);
                     continue;
                 }
-                Purpose::Photos | Purpose::SoughtPhoto | Purpose::Causes | Purpose::Mend => continue,
+                Purpose::Chase | Purpose::Photos | Purpose::SoughtPhoto | Purpose::Causes | Purpose::Mend => continue,
             };
             // One that began later is not broken off again, so that what only this peer has does come in the end.
             let is_taken =

@@ -167,6 +167,14 @@ impl Chains {
         })
     }
 
+    /// The chains of which ticks are lacking, each with how many.
+    pub fn gaps(&self, lacking: &Lacking) -> impl Iterator<Item = (WriterId, u64)> {
+        let gap = |(writer, number): &(WriterId, SealNumber)| {
+            (*writer, number.0.saturating_sub(self.recent[writer].last.number.0))
+        };
+        lacking.numbered.iter().map(gap).filter(|(_, ticks)| *ticks > 0)
+    }
+
     /// Takes out of `lacking` what is held now.
     pub fn find(&mut self, lacking: &mut Lacking, sent_ms: u64, holdings: &impl Holdings) -> Found {
         let (recent, mut is_unclear) = (&self.recent, false);

@@ -58,6 +58,8 @@ const LATE_MS: u64 = 50;
 const LAST_CALL_MS: u64 = 6;
 /// A plant whose answer is this late is asked on its own link, since the tree may be broken.
 const LETTER_LATE_MS: u64 = 200;
+/// The least time between two looks for ticks to chase.
+const CHASE_GAP_MS: u64 = 25;
 /// Echoes of one link that wait for their ticks.
 const AWAITED_MAX: usize = 8;
 
@@ -159,6 +161,7 @@ pub(crate) struct Touch {
     next_look_ms: u64,
     /// At that look, a release waited and the plant was well in touch.
     is_hurried: bool,
+    chased_ms: u64,
     /// The links whose echoes wait for ticks, and those that are to be asked at once.
     awaiting: BTreeSet<LinkId>,
     urgent: BTreeSet<LinkId>,
@@ -191,6 +194,7 @@ impl Touch {
             looked_ms: 0,
             next_look_ms: 0,
             is_hurried: false,
+            chased_ms: 0,
             awaiting: BTreeSet::new(),
             urgent: BTreeSet::new(),
             questions: BTreeMap::new(),
@@ -466,6 +470,33 @@ impl Touch {
         let rest_ms = if is_worried { LOOK_MS } else { SELDOM_LOOK_MS };
         self.is_hurried = self.wanted_after_ms.is_some() && !is_worried;
         self.next_look_ms = now_ms + if self.is_hurried { HURRIED_LOOK_MS } else { rest_ms };
+    }
+
+    /// Whether a release waits, and echoes that have just been looked at name ticks that are not here.
+    pub fn may_chase(&self, now_ms: u64) -> bool {
+        let is_due = self.looked_ms == now_ms && now_ms >= self.chased_ms + CHASE_GAP_MS;
+        is_due && self.wanted_after_ms.is_some() && !self.awaiting.is_empty()
+    }
+
+    /// The quickest plant whose echo has waited for `patience_ms`, with the chains to fetch from it. More than `ticks_max` are a backlog.
+    pub fn take_chase(
+        &mut self,
+        is_free: impl Fn(LinkId) -> bool,
+        patience_ms: u64,
+        ticks_max: u64,
+        now_ms: u64,
+    ) -> Option<(LinkId, Vec<WriterId>)> {
+        self.chased_ms = now_ms;
+        let overdue = |link: &LinkId| {
+            let Peer { awaited, round_trip_ms, .. } = &self.peers[link];
+            let (oldest, newest) = awaited.front().zip(awaited.back())?;
+            let is_late =
+                now_ms >= oldest.0 + round_trip_ms + patience_ms && self.chains.gaps(&oldest.1).next().is_some();
+            let (writers, ticks): (Vec<_>, Vec<_>) = is_late.then(|| self.chains.gaps(&newest.1).unzip())?;
+            let is_near = !ticks.is_empty() && ticks.into_iter().fold(0, u64::saturating_add) <= ticks_max;
+            (is_near && is_free(*link)).then_some((*round_trip_ms, *link, writers))
+        };
+        self.awaiting.iter().filter_map(overdue).min().map(|(_, link, writers)| (link, writers))
     }
 
     /// Asks as many as are needed and a few more, the quickest first. It asks all if that has not been enough. None is asked

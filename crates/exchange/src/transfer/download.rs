@@ -117,6 +117,10 @@ impl Downloads {
         self.open.get(&transfer).map(|download| (download.link, &download.purpose))
     }
 
+    pub fn chased_links(&self) -> impl Iterator<Item = LinkId> {
+        self.open.values().filter(|download| matches!(download.purpose, Purpose::Chase)).map(|download| download.link)
+    }
+
     /// Whether packs are coming over this link, or have come and are not yet accounted for.
     pub fn brings_packs(&self, link: LinkId) -> bool {
         let of_packs = |purpose: &Purpose| matches!(purpose, Purpose::Chain { .. } | Purpose::Stream { .. });

@@ -17,6 +17,8 @@ pub(crate) enum Purpose {
         everything: bool,
         shelve: bool,
     },
+    /// Ticks that a release waits for. They most likely come by another way too, so nothing follows if it fails.
+    Chase,
     Photos,
     /// A photo that somebody waits for, and that this plant will not keep.
     SoughtPhoto,
@@ -31,7 +33,7 @@ impl Purpose {
             Purpose::Chain { writer, .. } => Some(Cargo::Chain(*writer)),
             Purpose::Stream { .. } => Some(Cargo::Stream),
             Purpose::Photos => Some(Cargo::Photos),
-            Purpose::SoughtPhoto | Purpose::Causes | Purpose::Mend => None,
+            Purpose::Chase | Purpose::SoughtPhoto | Purpose::Causes | Purpose::Mend => None,
         }
     }
 
@@ -41,7 +43,7 @@ impl Purpose {
             Purpose::Stream { .. } => Some(ResumeKey::Stream),
             Purpose::Photos => Some(ResumeKey::Photos(peer())),
             Purpose::Causes => Some(ResumeKey::Causes(peer())),
-            Purpose::SoughtPhoto | Purpose::Mend => None,
+            Purpose::Chase | Purpose::SoughtPhoto | Purpose::Mend => None,
         }
     }
 }

@@ -60,6 +60,7 @@ impl Exchange {
             let (shelve, single, is_stream) = match *purpose {
                 Purpose::Chain { shelve, .. } => (shelve, true, false),
                 Purpose::Stream { shelve, .. } => (shelve, false, true),
+                Purpose::Chase => (false, true, true),
                 _ => (false, false, false),
             };
             let class = match fetch.wants.pull(transfer).map(|pull| pull.haste) {

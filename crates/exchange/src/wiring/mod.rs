@@ -10,6 +10,7 @@ pub(crate) mod bench;
 mod budget;
 mod builds;
 mod census;
+mod chases;
 mod cold;
 mod consulting;
 mod enclosed;
@@ -213,6 +214,7 @@ impl Exchange {
 
         self.advance_spread();
         self.advance_touch();
+        self.chase_ticks();
         self.spread.send_relayed(&mut self.node);
         self.start_pulls();
         self.start_imports();

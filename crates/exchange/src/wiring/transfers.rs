@@ -180,6 +180,7 @@ impl Exchange {
                 self.held.on_causes_fetched(&mut self.node, link, problem);
                 self.act_on_held();
             }
+            Purpose::Chase => {}
             Purpose::Mend => self.on_mend_answered(link, problem),
         }
         self.node.stir(link);

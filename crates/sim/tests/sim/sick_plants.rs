@@ -82,6 +82,47 @@ fn no_sync_or_release_waits_for_a_plant_that_hears_nothing() {
     no_sync_or_release_waits_for(|world, sick, other| world.cut_one_way(other, sick));
 }
 
+/// Harms each plant in turn, while every plant takes 25 holds and 5 releases a second. Returns the longest release at a sound plant.
+fn longest_release_ms(harm: fn(&mut World, NodeId, NodeId)) -> u64 {
+    let mut longest_ms = 0;
+    for sick in 0..6 {
+        let (mut world, plants) = fleet();
+        plants.iter().filter(|it| **it != plants[sick]).for_each(|other| harm(&mut world, plants[sick], *other));
+        let (end_ms, mut open) = (world.now_ms() + 5_000, Vec::new());
+        while world.now_ms() < end_ms || !open.is_empty() {
+            let (now_ms, turn) = (world.now_ms(), (world.now_ms() / 7) as usize);
+            if now_ms < end_ms {
+                world.begin_order(plants[turn % 6], &hold(&format!("H{now_ms}")));
+            }
+            if now_ms < end_ms && turn % 5 == 0 && turn % 6 != sick {
+                open.push((now_ms, world.begin_order(plants[turn % 6], &release(&format!("R{now_ms}")))));
+            }
+            world.run_for(7);
+            open.retain(|(sent_ms, pending)| {
+                longest_ms = longest_ms.max(now_ms - sent_ms);
+                pending.poll().map(Result::unwrap).is_none()
+            });
+        }
+    }
+    longest_ms
+}
+
+#[test]
+fn no_release_waits_for_ticks_that_stand_still_at_a_sick_plant() {
+    let slow_line = longest_release_ms(|world, sick, other| {
+        world.set_rate(other, sick, 10);
+        world.set_rate(sick, other, 10);
+    });
+    let deaf = longest_release_ms(|world, sick, other| world.cut_one_way(other, sick));
+    let only_its_site = longest_release_ms(|world, sick, other| {
+        if world.site(sick) != world.site(other) {
+            world.cut(sick, other);
+        }
+    });
+    println!("{slow_line}, {deaf} and {only_its_site} ms");
+    assert!(slow_line.max(deaf).max(only_its_site) <= 500, "{slow_line}, {deaf} and {only_its_site} ms");
+}
+
 /// What a site is sent over slow lines, for shifts that orders wait for.
 fn bytes_to_a_slow_site(canvass_ms: u64) -> u64 {
     let (mut world, plants) = fleet_with(Tuning { canvass_ms, ..Tuning::default() });
