@@ -106,6 +106,10 @@ impl Loads {
         Loads { queue_min, mates: BTreeMap::new(), reported: Load::default(), percent: 0, shifts_ms: VecDeque::new() }
     }
 
+    pub fn percent(&self) -> u64 {
+        self.percent
+    }
+
     pub fn set_percent(&mut self, percent: u64) {
         self.percent = percent;
     }

@@ -30,7 +30,7 @@ impl Exchange {
 
     /// How full this plant's cores have been.
     pub fn load_percent(&self) -> u64 {
-        self.spread.load_percent()
+        self.loads.percent()
     }
 
     /// The mates that are fit, level and not busy. Every tick of the site waits for its hub, so the hub is one only if no other is.

@@ -273,7 +273,8 @@ impl PlantCore {
                 Next::Tick => {}
             }
         }
-        if wanted && plant.gathering.due_ms().is_some_and(|due_ms| plant.sharing.holds_up(due_ms)) {
+        let awaits_opinions = plant.gathering.due_ms().is_some_and(|due_ms| plant.sharing.holds_up(due_ms));
+        if wanted && awaits_opinions && plant.queue.moving() < TICK_WORTHY_ORDERS {
             return;
         }
         match self.keepers_to_declare(has_orders) {

@@ -61,6 +61,7 @@ fn a_backlog_of_ticks_is_compressed_only_for_a_long_link() {
         assert!(world.run_until(30_000, |world| hash(world, plants[3]) == hash(world, plants[0])));
         let traffic = &world.take_traffic()[&plants[3]];
         assert_eq!(traffic.contains_key("SqueezedData"), one_way_ms > 25, "{traffic:?}");
+        println!("{traffic:?}");
         ["bytes of Data", "bytes of SqueezedData"].iter().filter_map(|kind| traffic.get(*kind)).sum::<u64>()
     });
     println!("{far_bytes} bytes in place of {near_bytes}");

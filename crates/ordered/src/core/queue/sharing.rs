@@ -21,14 +21,14 @@ use twinlaw_history::WriterId;
 
 /// A round begins this long before its tick, which is about what a mate takes. Orders gather for at least half as long.
 const LEAD_MS: u64 = 6;
-/// The longest that a round waits for a mate. With [`ShareOrders::Always`], even a slow machine is to be heard.
-const PATIENCE_MS: u64 = 15;
-const ALWAYS_PATIENCE_MS: u64 = 100;
-const ROUND_ORDERS_MAX: usize = 128;
+/// Once a mate has answered, the others get as long again, and at least this. While none has, it may be this plant that is slow.
+const STRAGGLER_MS: u64 = 12;
+const ROUND_MS_MAX: u64 = 100;
+const ROUND_ORDERS_MAX: usize = 256;
 /// A mate that was late, or had no time, is passed over for a while. That doubles each time, and halves with each answer.
 const REST_MS: RangeInclusive<u64> = 100..=8_000;
 /// A mate gives opinions while its cores are no fuller than this, or are emptier than the asker's by the margin.
-const SPARE_LOAD_PERCENT: u64 = 70;
+const SPARE_LOAD_PERCENT: u64 = 75;
 const MARGIN_PERCENT: u64 = 15;
 /// Jobs in which a plant judges for its mates at once.
 const OPINING_JOBS_MAX: usize = 3;
@@ -37,6 +37,7 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// When a plant asks its mates to judge its orders.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum ShareOrders {
+    /// It is the default for as long as `journal/sharing-orders.md` says, which has what the others gain.
     #[default]
     Never,
     /// While it has several times its share of the fleet's orders.
@@ -165,7 +166,7 @@ impl PlantCore {
             self.exchange.consult(link, Consultation { number, version, at_ms, load_percent_max, orders });
             awaited.insert(link, (mate, tickets));
         }
-        let ends_ms = now_ms + if is_always { ALWAYS_PATIENCE_MS } else { PATIENCE_MS };
+        let ends_ms = now_ms + ROUND_MS_MAX;
         sharing.round = (!awaited.is_empty()).then_some(Round { began_ms: now_ms, ends_ms, at_ms, awaited });
         sharing.due_ms = (!queue.unshared.is_empty()).then_some(now_ms);
         let wait_ms = if self.exchange.is_on_a_beat() { self.exchange.tick_wait_ms().min(LEAD_MS) } else { 0 };
@@ -177,6 +178,8 @@ impl PlantCore {
         let Some(round) = sharing.round.as_mut().filter(|_| number == sharing.rounds) else { return };
         let (Some((mate, tickets)), at_ms) = (round.awaited.remove(&link), round.at_ms) else { return };
         if opinions.len() == tickets.len() {
+            let now_ms = self.now.steady_ms;
+            round.ends_ms = round.ends_ms.min(now_ms + STRAGGLER_MS.max(now_ms - round.began_ms));
             sharing.rests.entry(mate).and_modify(|rest| rest.length_ms /= 2);
         } else {
             sharing.pass_over(mate, self.now.steady_ms);
