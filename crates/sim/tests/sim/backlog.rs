@@ -61,8 +61,10 @@ fn a_backlog_of_ticks_is_compressed_only_for_a_long_link() {
         assert!(world.run_until(30_000, |world| hash(world, plants[3]) == hash(world, plants[0])));
         let traffic = &world.take_traffic()[&plants[3]];
         assert_eq!(traffic.contains_key("SqueezedData"), one_way_ms > 25, "{traffic:?}");
-        println!("{traffic:?}");
-        ["bytes of Data", "bytes of SqueezedData"].iter().filter_map(|kind| traffic.get(*kind)).sum::<u64>()
+        // Two plants may dial each other at once, and what was asked for on the link that they then close is asked for again.
+        let transfers = traffic["Want"];
+        assert!(transfers <= 1 + u64::from(traffic.contains_key("Bye")), "{traffic:?}");
+        ["bytes of Data", "bytes of SqueezedData"].iter().filter_map(|kind| traffic.get(*kind)).sum::<u64>() / transfers
     });
     println!("{far_bytes} bytes in place of {near_bytes}");
     assert!(far_bytes < near_bytes * 4 / 5);
