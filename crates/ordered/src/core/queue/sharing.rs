@@ -37,7 +37,8 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// When a plant asks its mates to judge its orders.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum ShareOrders {
-    /// It is the default for as long as `journal/sharing-orders.md` says, which has what the others gain.
+    /// Sharing takes a fifth off a loaded plant's processor time. It is off since it costs a receipt 4 ms, and gains nothing
+    /// unless the plant's cores are full. Turn it on at a plant that refuses orders. See `journal/sharing-orders.md`.
     #[default]
     Never,
     /// While it has several times its share of the fleet's orders.
