@@ -52,6 +52,8 @@ pub(crate) struct Recent {
     plans: BTreeSet<PlanId>,
     /// What the cache has been told to keep, and its size. None while it may keep what an earlier life told it.
     told: Option<(HashSet<Hash>, u64)>,
+    /// The floor under which it was last told of everything. A full or damaged disk can make it lose what it keeps.
+    told_floor: LogPosition,
     /// There is something that the cache has yet to be told of.
     has_news: bool,
 }
@@ -159,7 +161,8 @@ impl Plant {
             }
             recent.ledger.on_rise(floor);
             let new = Vec::from_iter(directories.iter().filter(|it| !known.contains(it)));
-            self.fetch_directories(eras, &new, earlier_era.number)?;
+            // A lost row that no recent part needs must not stop all drops.
+            let _ = self.fetch_directories(eras, &new, earlier_era.number);
             for directory in new {
                 self.follow_directory(&mut recent.ledger, (next, eras), directory, earlier_era.number)?;
             }
@@ -291,9 +294,12 @@ fn tell_cache(recent: &mut Recent, (archive, next): (&Archive, &Snapshot), eight
         Default::default()
     });
     told_bytes += new_bytes(&told);
-    let [needed, rows] = [needed, rows].map(|it| Vec::from_iter(it.into_iter().filter(|it| told.insert(it.hash()))));
+    let is_new_floor = recent.told_floor != next.floor_position();
+    let untold =
+        |blocks: Vec<ColdBlock>| Vec::from_iter(blocks.into_iter().filter(|it| told.insert(it.hash()) || is_new_floor));
+    let [needed, rows] = [needed, rows].map(untold);
     let _ = next.blocks().keep(&rows, archive);
     next.blocks().keep(&needed, archive)?;
-    (recent.told, recent.has_news) = (Some((told, told_bytes)), false);
+    (recent.told, recent.told_floor, recent.has_news) = (Some((told, told_bytes)), next.floor_position(), false);
     Ok(())
 }
