@@ -12,6 +12,8 @@ in a fleet of four two-core plants with 0.4 of the working day's rates. Other bu
 | Of that, on a core | 55 | 195 |
 | Waiting for a thread; for the state machine; for the archive | 3; 1; 3 | 36; 12; 26 |
 
+Some 74 of those answers were for the run's checks, after the load.
+
 The tablet needed under 10 ms after the last chunk. So a slow list was slow for its own processor time, of which it got half a core. Three of the four slowest syncs had a second cause:
 **a drop overtook the answer,** and after 200 to 260 ms the tablet had to ask for all of it again.
 
@@ -50,12 +52,48 @@ The dearest lists were those whose parts had been measured in a shift that was t
 | Keep the cuts by place, and compare sets | Not built. At the busiest lanes the two orders differ at most cuts. |
 | An order of the cache's own | Built. A chunk's mark then covers only what has come below the lowest run that has not. A resumed answer goes by places, so that it always gets further. |
 
+## What it gained
+
+One run each of the same four plants and seed, on the busy host, so the tails are weak evidence. The second run has [recent parts](recent-parts.md) too.
+It lacks the blocks that outlast drops, the sampling, and the class below. The changes were not measured one by one.
+
+| | before | after |
+| --- | --- | --- |
+| Catch-up, 99% | 573 ms | 451 ms |
+| Receipts, 99% | 41 ms | 46 ms |
+| An answer under load on a core: mean; worst of about 100 | 40; 107 ms | 32; 85 ms |
+| Its time at the plant: median; worst | 119; 482 ms | 102; 512 ms |
+| An answer after the load, to a tablet that has its own runs, on a core, 99% | 195 ms | 226 ms |
+| Loading lanes, as a share of a plant's profile | 5.8% | 6.9% |
+| A plant's cores | 1.39 | 1.42 |
+| Peak memory | 623 MiB | 543 MiB |
+
+None of the second run's slowest syncs was overtaken by a drop. **Orders gained nothing that we could measure.**
+
+A trace of the scheduler then showed that the answers' threads ran for 1.4 s, slept for 1.3 s, and **waited 6.1 s for a core.**
+So up to three answers at a time now run in a class of their own, just below the urgent jobs. More than three are a storm, and run as before.
+
+## Memory
+
+| what held a plant's 623 MiB, by a heap profile | MiB |
+| --- | --- |
+| The allocator's spare pages, and all else outside the live heap | about 200 |
+| Folded lanes: the laws' evidence; their raw runs | 60; 50 |
+| Expanded frames and decoded stencils | 60 |
+| Fetched blocks | 40 |
+| A second copy of archived runs, now gone | 28 |
+
+The rest is in small pieces. The bounds of four caches were cut: heads to 48 MiB, frames to 16, archived blocks to 64, and leased pins to 32.
+Folded lanes may still grow to 1,152 MiB, so they are the first suspect in a longer run.
+
 ## What is left
 
 The profile of an answer is flat: finding rows 18%, reading and checking blocks 11%, listing 16%, loading 21%, encoding 12%. A lane's first load for an order is alike, and over half of it is the laws' own folding and sifting.
 
 - A rise still empties the memo of rows, and a reader's cached lane that has a run among the dropped ones.
 - A run of a shift that goes in no slice needs its whole frame expanded and hashed.
+- The dearest step of a drop is now the fold before it, at 5 to 9% of a plant. Half of that is the catalogue's skim.
+- Lists of thousands of short lanes are no quicker.
 
 ## Wrong guesses
 

@@ -21,3 +21,8 @@ Names come from the commits themselves, and from the names in each new directory
 No design avoids those bytes, so a crowded cache takes in 512 kB a second, the latest parts first, and never stops. What goes is chosen by a block's age times a part's share of its size.
 
 The cache counts as crowded until a whole length of the log has passed with nothing left out. Without that, each plant would fill its cache anew in every such length, and all at the same moment.
+
+## What it gained
+
+With four plants at 0.4 of the working day's rates, keeping recent parts fell from 7.3% to 4.6% of a plant's profile. That is one run each, and the second was on an overloaded host.
+Filling the memo of each directory's names is 1.3 of those 4.6 points.
