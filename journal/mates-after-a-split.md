@@ -24,3 +24,17 @@ On the reference fleet at `2c3b80fb`, one checked run converged in 24.7 s, where
 ## What is left
 
 A hub took 208 MB in about 15 s over one link with a round trip of 150 ms, which is near what Linux's default send buffer allows. Fetching the shifts over other links first would save about 3 s, and was not built.
+
+## At full size, the limit is now the hubs' cores
+
+A later build split ten plants of the reference fleet off for 120 s. Every answer was right, but **converging took 37 s,** against a target of 15. That is one run, on other machines than the 24.7 s.
+Most of the ten had half a core or more idle, which first suggested round trips or windows. Their samples for each second say otherwise.
+
+| plant | its cores after the split had ended |
+| --- | --- |
+| The two that seem to have fetched the backlog from afar | Full for about 20 and 30 s. Checking and committing got about 0.45 of a core, and their ordinary work and their mates took the rest. |
+| Most of their mates | About 1.4 busy. They import at their hub's pace. |
+| Three mates at one site | The same, but each twice or once paused for 3 to 5 s. We did not find out why. |
+| One mate on a slow machine | Full throughout. It ended the run. |
+
+The backlog takes each plant 9 to 12 core-seconds, in a flat profile. So 15 s needs a whole core for it at a hub, which only delaying that plant's orders could give. Nothing was changed.
