@@ -34,7 +34,7 @@ Most of the ten had half a core or more idle, which first suggested round trips 
 | --- | --- |
 | The two that seem to have fetched the backlog from afar | Full for about 20 and 30 s. Checking and committing got about 0.45 of a core, and their ordinary work and their mates took the rest. |
 | Most of their mates | About 1.4 busy. They import at their hub's pace. |
-| Three mates at one site | The same, but each twice or once paused for 3 to 5 s. We did not find out why. |
+| Three mates at one site | The same, but they also paused for 3 to 5 s at a time. We did not find out why. |
 | One mate on a slow machine | Full throughout. It ended the run. |
 
-The backlog takes each plant 9 to 12 core-seconds, in a flat profile. So 15 s needs a whole core for it at a hub, which only delaying that plant's orders could give. Nothing was changed.
+The backlog takes each plant about 9 to 14 core-seconds, in a flat profile. So 15 s needs about a whole core for it at a hub, which would have to come from that plant's orders. Nothing was changed.

@@ -38,6 +38,8 @@ In four runs the host took 300 s or more from the machine's cores, and those are
 The median is now within 20 ms of the roofline. **The p99 still misses 300 ms.** In the quiet runs a shift showed at the last plant after 139 to 152 ms, with a p99 of 328 to 352, with or without the change.
 So what is left of the tail seems to be the admission of the shift on full cores, and not the photos.
 
+Two later runs of `a7f21318`, which has other changes too, had a median of 254 ms and a p99 of 328 and 369.
+
 ## A wrong guess
 
 We expected photos to cost the plants much processor time, with seven copies and three hashes on their way. In the profile of six plants, the threads that save and send photos took about 1% of the two cores.

@@ -36,3 +36,18 @@ That is 1.5 to 2 times as quick as the like build before it. **The target is not
 
 A run needs six to eight blocks of SHA-256, which is about 130 ns, and one probe of the index, which misses the cache. So about 150 ns a value is the floor with these formats.
 Next come a sort by buckets for the facts, and probes that are asked for ahead. Both together are a sixth of the old profile. The goal would also need admission without a `Run` for each item.
+
+## With a note on each part
+
+A load now writes [a note in a run of its own](original-files.md) on each part that it changes. That doubles the runs of such a shift. Six runs of one build on a quiet machine gave these figures.
+
+| for each value | before the notes, other machines | with them |
+| --- | --- | --- |
+| At a plant that gets it from another, ns | 1,119 to 1,388 | **1,716 to 2,169** |
+| Bytes on the wire, and on disk | 31.9 and 49.6 | 52.8 and 88.2 |
+| The same time for a CSV log with 125 values a part, ns | 233 to 304 | 258 to 322 |
+
+The bytes are exact, and the times are not a pair. **The target of 1,000 ns is missed by more than before.** The log met its 300 ns in four of the six runs.
+
+The profile is flat. SHA-256 takes 12%, page faults 9%, the index's probes 6% and the sort of the facts 4%. The probes are already asked for ahead.
+Each item is copied about eight times on its way to the store, which takes about 4%. We wrote a change that lends items instead, and left it out, since runs differ by more than it could gain.
