@@ -55,6 +55,24 @@ Photos were no longer the trouble: they were at two sites in 4.7 s at the p99. N
 - **The split:** the thirty plants were through in 7 to 14 s, and the ten in 18 to 36 s. Two of the three that we profiled were half idle, so we infer that round trips pace the backlog.
 - **The storm:** half of the plants were through in 21.5 s. The run's own readings, which time and check each shift at each plant, took about a fifth of a plant.
 
+## The second set: eras near their archives
+
+This build was `1346a938`, which chooses signers near the archives and overlaps their round trips, with the change that fetches photos beside their shift. It lacked the cheaper dropped lanes.
+The set was slower: a median plant lost 9% of its time, eleven lost over 10%, and the worst lost 32%. It took 59 core-hours, of which 14 went in waiting for the build.
+
+**[The working day](reports/nearer-eras-working-day.txt) again did not hold,** and we stopped it unchecked at 370 s. Catch-up took 2.7 s at the median and 26 s at the p99. The largest plant was overloaded from the first seconds.
+
+- **Eras went twice as fast, and that is half of what is needed.** One took 10 to 17 s, and they were 248 s behind at the end. With no load they carried 3.2 MB a second.
+- **A signer is now short of cores too.** An era cost it about 4 s of a core, and it got 0.2 to 0.3 of one. It still slept about 5 s for each era, on directories that it read one after another.
+- **Quicker eras bring more drops.** A median plant computed on 1.07 cores and had 0.32 idle. Its drops took up to 0.2.
+
+## The last questions
+
+Neither day was read back, since the largest plant never answered all its orders. So two questions are left, and each needs the reference fleet:
+
+1. Does the day hold with the cheaper dropped lanes, and with the largest plant's mates judging its orders?
+2. Is every answer right at full size with archives, drops and photos, through a power loss at the largest plant? A day with half of the orders should end, and can then be read back. Its times meet no target.
+
 ## What the runs changed
 
 - **A photo counts at two sites only where that is shown.** The report had taken two archives for two sites, though on one machine they are local folders that take a photo sooner than another site can.
@@ -66,5 +84,6 @@ Photos were no longer the trouble: they were at two sites in 4.7 s at the p99. N
 
 - We expected the signers' cores to limit eras, as they do on one machine. They were nearly idle.
 - We traced the threads named for eras, and found no signer. Late eras run on the threads that fetch.
+- We started the second set when its build seemed nearly done. Link-time optimisation took five more minutes on a busy machine.
 - `perf record -p` fails when a short thread ends just as it attaches, which cost four profiles. Recording the whole machine does not.
 - SeaweedFS sometimes fails every read after a restart. So we copy a bucket's objects out, and put them into a fresh server.
