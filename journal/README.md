@@ -30,6 +30,7 @@ For a first look, read these in order:
 - [What an export carries](exports.md)
 - [Stamps: proving who accepted a part](stamps.md)
 - [Original files](original-files.md)
+- [All of a file's options at once](saved-options.md)
 - [What was known on a date, and who confirms it](dated-exports.md)
 - [A second verifier, from the documents alone](second-verifier.md)
 - [Encoding 2: stencils](stencils.md)

@@ -49,3 +49,6 @@ Seeded tests compare each new short cut with the plain function. We also gave 70
 
 The command prints JSON, and the tablet parses it, so a load cannot beat JSON's 0.6 s here. Both profiles are now flat. In the tablet, comparing with earlier loads is 26%, staging 23%, and parsing and decoding 15% each.
 The goal needs the reader to hand drafts to the tablet without JSON between them.
+
+A later profile, on busy cores, found one hot spot in the command: about 6% is in 175,000 comparisons of no bytes, which this machine's `memcmp` seems to take a microsecond for. They come from `ends_with`, a search for a pattern, and `Times::add`.
+That and parsing on several threads might gain a tenth, and neither was tried. The target is still missed.

@@ -27,6 +27,23 @@ JSON Lines get no note unless they are kept. Nothing converts them, so their sig
 
 `--keep` of a file whose rows are all recorded would have said "nothing changed" and kept nothing. It now keeps the file once. A memo remembers that after the tablet has let go of the lanes, or a script that loads a folder each hour would add notes for ever.
 
+## What it costs
+
+`benchmark/file_shifts.py` gave these for six shifts of 50,000 values, with and without the notes in turn, three times each. The plants were the same program, and only the command that loaded the files differed.
+Other work shared the cores, so the times are rough. The bytes were the same in each run.
+
+| for each value | a log, 125 values a part | with notes | two values a part | with notes |
+| --- | --- | --- | --- | --- |
+| The tablet's plant, ns | 575 to 627 | 758 to 829 | 3,447 to 3,703 | 5,539 to 5,971 |
+| Another plant, ns | 542 to 576 | 557 to 699 | 2,212 to 2,293 | 3,664 to 3,953 |
+| Sent, bytes | 4.1 | 6.0 | 31.9 | 53.0 |
+| On disk, bytes | 4.4 | 6.6 | 49.6 | 88.3 |
+
+**That is five times what we expected for a log:** 235 bytes a note, against 45 in a trial by hand. A part's 125 values fill a frame, and its note is compressed with them, apart from all other notes. So each note pays for the hash, the name, the options and the mark again.
+With two values a part, many notes share a frame and each takes 42 bytes, but the shift has twice the runs. To seal each lane's last note after all the rows should bring a log near 4.5 bytes. That was not tried.
+
+`twinlaw fleet` writes its shifts without the loader, so the working day has no such notes, and a real one would send and store that much more.
+
 ## Left out
 
 - The plan that a QIF file refers to is not kept.
