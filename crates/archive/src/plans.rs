@@ -1,6 +1,6 @@
 //! The fields on the lines of the plans that a new era's runs cite. Its terms need them.
 
-use crate::{Archive, Blocks, Eras, Manifest, Result};
+use crate::{Archive, Blocks, Eras, ItemAt, Manifest, Result, gather};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
@@ -8,8 +8,9 @@ use twinlaw_history::entry::{Fields, Plan};
 use twinlaw_history::{Domain, Item, Pack, PlanId};
 
 const CACHE_BYTES: usize = 16 << 20;
-/// So many plans are fetched together.
-const BATCH_PLANS: usize = 64;
+/// So many plans are looked up together, and then so many are fetched together. Each batch takes several round trips.
+const SOUGHT_PLANS: usize = 4_096;
+const BATCH_PLANS: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct PlansFields(BTreeMap<PlanId, Arc<[Fields]>>);
@@ -33,10 +34,17 @@ impl PlansFields {
     pub fn fetch(&mut self, archive: &Archive, manifest: &Manifest, plans: &[PlanId]) -> Result<()> {
         let blocks = Arc::new(Blocks::new(manifest.fleet(), 0, CACHE_BYTES));
         let eras = Eras::new(manifest.clone(), blocks.clone());
-        let read = |plan: &PlanId| eras.plan(*plan)?.map(|at| Ok((at.item, eras.pack(at.pack)?))).transpose();
-        for batch in plans.chunks(BATCH_PLANS) {
-            let packs: Result<_> = blocks.warm(archive, || crate::gather(batch.iter().map(read)));
-            for (index, pack) in packs?.into_iter().flatten() {
+        let mut found = Vec::new();
+        for some in plans.chunks(SOUGHT_PLANS) {
+            found.extend(
+                blocks.warm(archive, || gather(some.iter().map(|plan| eras.plan(*plan))))?.into_iter().flatten(),
+            );
+        }
+        // Neighbours share their blocks.
+        found.sort_unstable();
+        for batch in found.chunks(BATCH_PLANS) {
+            let packs = blocks.warm(archive, || gather(batch.iter().map(|at| eras.pack(at.pack))))?;
+            for (&ItemAt { item: index, .. }, pack) in batch.iter().zip(packs) {
                 let pack = Pack::parse(pack, manifest.fleet())?;
                 if let Some(frame) = pack.head().frame_of(index)
                     && let Item::Plan(plan) = pack.frame(frame)?.item(index)?
