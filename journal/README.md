@@ -65,6 +65,7 @@ For a first look, read these in order:
 - [Making eras, dropping, and starting from an era](making-eras.md)
 - [Eras in one pass, and archive format 3](eras-in-one-pass.md)
 - [One writer of eras](one-writer-of-eras.md)
+- [Eras at full size, and what they cost](cheaper-eras.md)
 - [What it took to let plants drop history](earning-the-drop.md)
 - [Years of age at a plant](years-of-age.md)
 - [Ten times the budget](ten-budgets.md)

@@ -39,7 +39,7 @@ A writer goes on from its own era without waiting for the round that publishes i
 
 **An era ends at 48 MiB of memory,** and runs at a priority between orders and shifts.
 
-**A slow writer keeps its turn.** A writer whose era took over half a turn halves the next, so others keep seeing progress. A slow era also counts as load.
+**A slow writer keeps its turn.** A writer whose era took over half a turn halves the next, so others keep seeing progress. A slow era also counts as load. [The halving has since gone](cheaper-eras.md).
 
 ## Each change's own gain
 
