@@ -50,6 +50,8 @@ pub(crate) mod kind {
     pub const SHIFT: u8 = b's';
     pub const HEAD: u8 = b'h';
     pub const MANIFEST: u8 = b'm';
+    /// Every kind but that of a manifest.
+    pub const OF_BLOCKS: [u8; 7] = [LEAF, INDEX, PAGE, PACKS, PLAIN_PAGE, SHIFT, HEAD];
 }
 
 /// A block of this kind, with the rest compressed.

@@ -36,7 +36,7 @@ impl Watched {
         for (object, (name, _)) in objects.iter().zip(&ranges) {
             let answer = answers.next().unwrap_or_else(|| Err(std::io::ErrorKind::TimedOut.into()));
             let first = Error::unless_lost(answer.map_err(self.failed(name)))?;
-            let is_other = matches!(first.as_deref(), Some([kind::LEAF | kind::INDEX | kind::PAGE | kind::PACKS]));
+            let is_other = matches!(first.as_deref(), Some([kind]) if kind::OF_BLOCKS.contains(kind));
             found.extend((!is_other).then_some(*object));
         }
         Ok(found)
@@ -71,14 +71,16 @@ impl StraySearch {
             Some(known) => known,
             None => self.known.insert(archive.certified(certified)?),
         };
-        let mut objects = 0;
-        for folder in folders().skip(self.folders_done) {
+        let (left, mut objects) = (Vec::from_iter(folders().skip(self.folders_done)), 0);
+        for batch in left.chunks(if archive.takes_calls_at_once() { SEARCHERS } else { 1 }) {
             if objects >= objects_max {
                 return Ok(None);
             }
-            let (strays, count) = archive.strays_in(&folder, fleet, known)?;
-            self.strays.extend(strays);
-            (self.folders_done, objects) = (self.folders_done + 1, objects + count);
+            for found in archive.at_once(batch.len(), |at| archive.strays_in(&batch[at], fleet, known)) {
+                let (strays, count) = found?;
+                self.strays.extend(strays);
+                (self.folders_done, objects) = (self.folders_done + 1, objects + count);
+            }
         }
         Ok(Some(tips_of(&self.strays)))
     }
@@ -97,17 +99,14 @@ impl Archive {
     ///
     /// It lists every object of every place, and reads one byte of each that no certified era lists. `report` is told how many of the 256 folders are done.
     pub fn stray_tips(&self, fleet: FleetId, certified: &[EraId], report: impl Fn(u64, u64)) -> Result<Vec<EraId>> {
-        let (known, folders, mut strays) = (self.certified(certified)?, Vec::from_iter(folders()), BTreeMap::new());
-        for (batch, done) in folders.chunks(SEARCHERS).zip(1..) {
-            let found = std::thread::scope(|scope| {
-                let searchers =
-                    Vec::from_iter(batch.iter().map(|it| scope.spawn(|| self.strays_in(it, fleet, &known))));
-                searchers.into_iter().map(|it| it.join().expect("searching does not panic")).collect::<Result<Vec<_>>>()
-            });
-            strays.extend(found?.into_iter().flat_map(|(strays, _)| strays));
-            report((done * SEARCHERS) as u64, folders.len() as u64);
+        let mut search = StraySearch::default();
+        loop {
+            let tips = search.go_on(self, (fleet, certified), 1)?;
+            report(search.folders_done as u64, folders().count() as u64);
+            if let Some(tips) = tips {
+                return Ok(tips);
+            }
         }
-        Ok(tips_of(&strays))
     }
 
     /// The eras whose manifests are in this folder and are not `known`, and how many objects it took to find those.

@@ -475,3 +475,21 @@ fn a_part_is_found_by_the_line_of_a_plan_in_an_earlier_era_and_by_any_field_if_t
         assert_eq!(write_again(&archive, &manifest, &volume(&archive, &manifest)).unwrap().id(), manifest.id());
     }
 }
+
+#[test]
+fn the_search_for_stray_eras_fetches_no_object_but_a_manifest() {
+    let ((shape, standing), packs): ((Shape, Standing), Vec<bytes::Bytes>) =
+        cbor::Codec::from_cbor(include_bytes!("sample.cbor")).unwrap();
+    let (place, fleet) = (Arc::new(MemoryPlace::new(0)), root().fleet());
+    let archive = Archive::new(vec![place.clone()]);
+    // With such small objects, each kind of block begins one.
+    let shape = Shape { page_bytes: 600, object_bytes: 1, ..shape };
+    let mut era = EraWriter::new(&archive, fleet, None, shape, Format::Third);
+    packs.into_iter().for_each(|bytes| era.push(&Pack::parse(bytes, fleet).unwrap(), 0).unwrap());
+    let (era, objects) = (era.finish(standing).unwrap(), place.objects());
+    assert!(objects.values().any(|bytes| b"psh".contains(&bytes[0])));
+    let before = place.reads();
+    assert_eq!(archive.stray_tips(fleet, &[], |_, _| ()).unwrap(), [EraId::from(&era)]);
+    // A listing of each folder, a byte of each object, and the manifest.
+    assert_eq!(place.reads() - before, 256 + objects.len() as u64 + 1);
+}
