@@ -2,7 +2,7 @@
 
 from check_tablets import may_be_withheld
 from checking import Judge, place
-from parts import PATIENCE_S
+from parts import BACKLOG_TICKS, PATIENCE_S
 from record import Json
 
 READY_LAG_S = 0.1
@@ -186,6 +186,10 @@ def is_failed_start(judge: Judge, crash: Json) -> bool:
 
 
 def recovery(judge: Judge) -> None:
+    for backlog in judge.record.of("backlog"):
+        judge.demand(
+            "the backlog is long", backlog["ticks"] > BACKLOG_TICKS, f"it is too short to be streamed: {backlog}"
+        )
     for barrier in judge.record.of("barrier"):
         waits = [
             (s.get("name"), s.get("waiting_for") or s.get("joining_awaits"), len(s.get("deferred", [])))

@@ -17,6 +17,7 @@ STRUCK_HOLD = "twinlaw/struck"
 EQUAL = "EQUAL/"  # These get equal patches with no key and no source.
 BUILT = "BUILT/"  # Assemblies and their components, which rest until plants have dropped them.
 GAUGED = ("SHOP/", BUILT)  # Their values name gauges.
+BACKLOG_TICKS = 4_000  # A plant that has missed more fetches them as one stream.
 PATIENCE_S = 60  # No call may take so long, and no stop.
 LAWS, UNFINALISED_LAWS = 6, 5  # Both have the same rules.
 LINKED_TABLETS = ("tablet-0", "tablet-1", "tablet-2", "tablet-3")  # Each has a plant as its `--peer`.

@@ -9,9 +9,10 @@ from contextlib import contextmanager
 import clients
 from nemesis import CUTS, Nemesis
 from net import both_ways
-from nodes import Node
+from nodes import Node, within
+from parts import BACKLOG_TICKS
 
-BEHIND_S = 32  # With the theme's orders, that is far more than the 4,000 ticks from which a plant fetches a backlog.
+BEHIND_S, BEHIND_S_MAX = 32, 120
 NOTE_BYTES = 1_000
 
 
@@ -21,11 +22,19 @@ def backlog(nemesis: Nemesis) -> None:
     plant, kind = rng.choice(fleet.plants), rng.choice([*CUTS, *CUTS, "pause", "down"])
     for it in fleet.plants:
         nemesis.copy(it)
+    side, first = [plant], len(fleet.events)
     if kind in CUTS:
-        nemesis.split(rng.choice([[plant], [it for it in fleet.plants if it.site == plant.site]]), kind)
+        side = nemesis.split(rng.choice([side, [it for it in fleet.plants if it.site == plant.site]]), kind)
     else:
         nemesis.hit(plant, kind)
+
+    def missed_ticks() -> int:
+        orders = (it for it in fleet.events[first:] if it["is"] == "order" and it["answer"] and not it["retry"])
+        return len({it["answer"]["tick"] for it in orders if it["node"] not in [plant.name for plant in side]})
+
     time.sleep(BEHIND_S)
+    within(BEHIND_S_MAX - BEHIND_S, lambda: missed_ticks() > 1.2 * BACKLOG_TICKS, 2)
+    fleet.events.append({"is": "backlog", "ticks": missed_ticks()})
     nemesis.heal()
     if rng.random() < 0.5:
         nemesis.hit(plant, "narrow")

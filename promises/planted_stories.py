@@ -699,3 +699,4 @@ outcome("drain", "a stop fails no order", DRAIN, health="good", codes=[200, 0], 
 outcome("calm-eras", "one plant writes eras", {"has_grown": True, "rivals": []}, has_grown=False, rivals=["1"])
 outcome("eras-without", "eras go on", {"has_grown": True}, has_grown=False)
 outcome("read-back", "a drop rests on sound copies", READ_BACK, garbled=0, has_dropped=False, exit=3)
+outcome("backlog", "the backlog is long", {"ticks": 4_001}, ticks=4_000)

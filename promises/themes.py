@@ -30,6 +30,7 @@ class Theme:
     linked_every: int = 1  # Of the crowd, one in so many is connected.
     trickle_s: float = 0.5  # The mean time between a tablet's single patches.
     shift_patches: int = 250  # In each shift of a storm.
+    clients: int = 3  # At each plant, so many send plain orders, each in turn.
     order_rate: float = 150  # Plain orders a second.
     hosts: tuple[str, ...] = ()  # Each runs a share of the fleet, as `hosts.py` says.
     seconds: float = 40  # Of load and faults.
@@ -146,7 +147,7 @@ THEMES = {
     "years-disks": WITH_ERAS(plants=(4,), budgets=True, seconds=70, plant_losses=(0,), disk_trouble=0.6, once=("age",)),
     "photos": WITH_PHOTOS(once=("age", "lose_photo_holders", "restores_across_a_split", "rot_after_reading_back")),
     "photos-buckets": WITH_PHOTOS(buckets=True, once=("age", "lose_photo_holders", "restores_across_a_split")),
-    "backlog": Theme(plants=(4, 5), sites=2, order_rate=350, once=("backlog",)),
+    "backlog": Theme(plants=(4, 5), sites=2, clients=16, order_rate=350, once=("backlog",)),
     "two-disks": Theme(once=("two_disks", "two_disks")),
     "hubs": Theme(plants=(8, 10, 12), sites=3, order_rate=60, aimed={"at_hubs": 1}, once=("split_off_a_site",)),
     "peak": Theme(plants=(8,), tablets=12, sites=2, shift_patches=20_000, seconds=25, once=("peak",)),
