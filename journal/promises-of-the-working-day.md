@@ -46,9 +46,18 @@ The machine's other cores were compiling, and its host took about a tenth of the
 | `mixed` 1306003 | `78ecab24` | 5 | All 103 checks held. |
 | `writers` 1306001 | `78ecab24` | 5 | Stopped after six minutes. One barrier took 32 s. Dropped eras were unsound in one archive, which looked like a loss. The fault's own code had garbled old objects when a plant synced them after reading them back. |
 | `eras-disaster` 1306002 | `78ecab24` | 5 | Stopped after six minutes, in the read-back, and not judged. It had come to rest, and each archive verified. |
+| `eras-short` 1, `sick` 1316002, `mixed` 1316003, as in CI | `78ecab24`, debug | 5 each | All 113, 108 and 100 checks held. |
+| `eras-short` 1323001, `sick` 1323002, `mixed` 1323003, as in CI | With original files, debug | 5 each | `P4 basis` broke in the last two, by (d). The first was judged after that was mended, and all 115 held. |
+| `crowd` 1330002 | With sharing, switched off | starved | Stopped, since it had needed 163 s to start. |
+| `two-disks` 1330001 | The same | starved | `P9 out-of-touch` broke by (e). One barrier took 25.2 s, and a restored plant was not ready 11 s after a heal. Those two stay broken. |
+| `shared` 1340001 | With sharing | starved | `P9 out-of-touch` broke by (e), and holds on the same record now. |
+| `shared` 1326001, `eras-shared` 1326002 | With sharing | 5 each | All 107 and 118 checks held. Mates judged up to 474 and 681 orders for one process. |
+| `backlog` 1326003 | With sharing, switched off | 5 | All 106 checks held, but the clients were too few, and no backlog was streamed. The round now counts its ticks. |
 
 The harness's faults:
 
 - (a) A tablet refuses to export an assembly whose component has left its list and is owed a void. The manual says so. The ending then asks with `as_held`.
 - (b) A withdrawal was sent as a lot's recall, which plants refuse.
 - (c) A new client's order made a part exist before its shift came, and a probe took that for a part of the shift.
+- (d) The model took a reading's fields only from values and revisions. The laws take them from every patch, and a load's note now has some.
+- (e) The new rule for the cause of `out-of-touch` took a wiped plant for sound once it was ready. It helps no release until its doubt has ended. The rule now counts it until the next barrier, and a story is planted beside that.
