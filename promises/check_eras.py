@@ -19,6 +19,10 @@ def drops(judge: Judge) -> None:
 
 def searches(judge: Judge) -> None:
     """No lost disk excuses the loss of what was in an era. `check_fresh.py` judges the answers that must wait for it."""
+    for event in judge.record.of("split-eras"):
+        judge.demand(
+            "eras go on", event["has_rival"], "one side of a split made no era, so there was none to search for"
+        )
     for event in judge.record.of("in-archive"):
         is_found = event["basis"] and judge.lanes[event["part"]].under(heads(event["basis"]))
         judge.demand("P1 archived", is_found, f"the plants end without what the archives had: {event}")

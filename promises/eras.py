@@ -80,7 +80,9 @@ def lose_a_side(nemesis: Nemesis) -> None:
     fleet, rng = nemesis.fleet, nemesis.rng
     side = rng.sample(fleet.plants, 3)
     nemesis.split([*side, *rng.sample(fleet.tablets, 3), *[fleet.bulk] * rng.randrange(2)], "reset")
-    time.sleep(15)
+    has_rival = within(3 * RECOVERY_S, lambda: rival_lines(fleet), 0.5)
+    fleet.events.append({"is": "split-eras", "has_rival": has_rival})
+    time.sleep(5)
     nemesis.blackout(side)
     note_archived(fleet, side[0], [BUSY[0], *rng.sample(SHARED, 2)], is_owed_at_once=False)
     for file in [file for place in fleet.archives for file in place.glob("lines/0*")]:

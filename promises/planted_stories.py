@@ -700,3 +700,4 @@ outcome("calm-eras", "one plant writes eras", {"has_grown": True, "rivals": []},
 outcome("eras-without", "eras go on", {"has_grown": True}, has_grown=False)
 outcome("read-back", "a drop rests on sound copies", READ_BACK, garbled=0, has_dropped=False, exit=3)
 outcome("backlog", "the backlog is long", {"ticks": 4_001}, ticks=4_000)
+outcome("split-eras", "eras go on", {"has_rival": True}, has_rival=False)
