@@ -28,7 +28,8 @@ But a copy that rots at its full size within five minutes of one plant's reading
 | The seeds of `budgets` run on past 30. | As strict. Each further seed is checked in full, and both tallies are still demanded. |
 | `the_feed_gives_the_parts_of_rival_eras_after_a_leap` | Stricter. It leaps as a plant does, and checks that the leap happened. |
 | `manuals_schema_step_stops_old_plants.py` | As strict. The page now has two `schema` commands, and the case takes the one with `--force`. |
-| `an_order_waits_for_keepers_that_stall` | **Looser, for a changed promise.** A plain hold now gives up on silent keepers after 1.2 s, where `cb3e7c20` waited until their links closed. Its receipt truly says `copies: 1`, and the test still demands the wait of other orders and of `min_copies`. |
+| `an_order_waits_for_keepers_that_stall` | It was looser, since a plain hold gave up on paused keepers after 1.2 s. The product has since been mended, and the test is as it was released. |
+| `a_backlog_of_ticks_is_compressed_only_for_a_long_link` | A little looser. It divides the bytes by the transfers, so a second transfer that is cut short flatters the far link. It still demands compressed messages exactly there. |
 
 ## Three seeds of `cb3e7c20`
 
@@ -53,3 +54,30 @@ A follower that only polls would seldom hold a cursor that the floor has passed.
 | The simulator's operator named only the new archive that had been dead at the start, and left the other with no id. | Plants must name new archives by themselves. |
 
 One wrong guess: a plant that an image has put back, and that cannot write its note of lives at the start, seemed bound to accept a lost cursor later. A test fails each of the start's writes in turn, and the cursor is refused every time.
+
+## Planted faults
+
+Each fault was put behind an environment variable, so one build served them all.
+
+| fault | caught by | at seed |
+| --- | --- | --- |
+| `taking-a-stale-stamp` | `stamps` | 1 |
+| `sparing-a-registrars-people`, `archiving-stamps-unlisted` | `stamps` | 0 |
+| `skipping-an-era-in-the-feed` | `feed` | 21 |
+| `forgetting-the-feeds-lives` | `feed` | 105 |
+| `dropping-on-a-rotten-copy`, with the new excuse | `eras` | 46 |
+| `trusting-any-old-cursor`, `dropping-on-a-word-alone` | Scripted tests only. Seeds missed both in 280 s of a starved machine. | |
+
+A trusted old cursor misleads only if the plant has lost what the cursor showed, and seeds seldom have that beneath a floor. The other four new patches name scripted tests, each of which failed with its fault.
+The test of `found` passed with its fault three times before it failed. A plant's hello and its list come within 2 ms of each other, unless the line is slow.
+
+## Sweeps
+
+Seeds ran in the `dev` profile, at 1.4 to 8 s each.
+
+| seeds | failures |
+| --- | --- |
+| 780 of `stamps` | `stamps` 810000490 as above, and 810000182, which was the operator's fault |
+| 2,295 from 810000000, plain and of every earlier theme, on two builds | Plain 810000004 as above. `eras` 810000023 took over 100 s, and passed when it was given longer. |
+
+`eras` 8200090, which once failed `prompt`, is still not traced. No seed of these sweeps failed `prompt`.

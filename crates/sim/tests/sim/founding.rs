@@ -218,20 +218,20 @@ fn a_roll_call_is_put_to_a_plant_that_links_during_it() {
 
 #[test]
 fn a_new_plant_that_falls_silent_as_it_is_linked_does_not_pass_for_a_wiped_one() {
-    for seed in 0..20 {
-        let mut world = World::new(seed);
+    for linked_ms in (0..1_000).step_by(25) {
+        let mut world = World::new(1);
         let plants @ [first, second] = ["p0", "p1"].map(|name| world.enrol(name, Role::Plant));
-        world.set_distance(first, second, 20);
+        // On so slow a line, its hello comes well before its list of plants.
+        world.set_rate(second, first, 1);
         world.set_peers(first, &[second]);
         plants.iter().for_each(|plant| world.start(*plant).unwrap());
-        while !world.knows_by_key(first, second) {
-            world.run_for(1);
-        }
+        world.run_for(linked_ms);
         world.cut(first, second);
         world.run_for(20_000);
+        world.unset_rate(second, first);
         world.heal();
         // The operator repeats `found` for as long as it says that a plant gave no answer.
         world.run_for(40_000);
-        assert_eq!(world.status(first).unwrap().counted_plants.len(), 2, "seed {seed}");
+        assert_eq!(world.status(first).unwrap().counted_plants.len(), 2, "after {linked_ms} ms");
     }
 }
