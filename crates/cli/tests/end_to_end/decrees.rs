@@ -58,20 +58,30 @@ fn a_revocation_is_sealed_with_no_node_and_trusts_what_the_frontier_names() {
     stolen.sync(&lyon).is_problem(502, "unreachable", &["bay-1 is revoked"]);
 }
 
+/// A plant does not wait for a revoked writer's packs, so after a revocation it may adopt by itself before the command comes.
+fn adopt_the_second_shift(site: &Site, graz: &Node, is_revoked: bool) {
+    let ran = site.run("adopt --data graz causes --name bay-1");
+    match ran.code {
+        Some(1) if is_revoked => ran.fails(&["holds no deferred suffix"]),
+        _ => drop(ran.ok()),
+    }
+    eventually("the second shift is adopted", || (graz.status()["deferred"] == json!([])).then_some(()));
+}
+
 #[test]
 fn a_revoked_tablets_adopted_measurements_are_voided_whichever_came_first() {
-    for commands in [[0, 1], [1, 0]] {
+    for is_adopted in [true, false] {
         let site = Site::new();
         let (graz, _carrier) = crate::roaming::chain_with_a_gap(&site);
-        let lines = ["adopt --data graz causes --name bay-1", "revoke fleet --name bay-1 --data graz --last-seal none"];
-        commands.into_iter().for_each(|index| drop(site.run(lines[index]).ok()));
+        is_adopted.then(|| adopt_the_second_shift(&site, &graz, false));
+        site.run("revoke fleet --name bay-1 --data graz --last-seal none").ok();
+        (!is_adopted).then(|| adopt_the_second_shift(&site, &graz, true));
         await_counting(&graz, "P", 0);
     }
 }
 
 #[test]
 fn what_was_deferred_or_adopted_before_a_revocation_stays_trusted() {
-    let adopt = "adopt --data graz causes --name bay-1";
     let offline = [
         "frontier --data graz --output now",
         "revoke fleet --name bay-1 --frontier now --output decree",
@@ -81,15 +91,16 @@ fn what_was_deferred_or_adopted_before_a_revocation_stays_trusted() {
     for (revoke, is_adopted) in [(&online[..], false), (&online, true), (&offline, false), (&offline, true)] {
         let site = Site::new();
         let (graz, _carrier) = crate::roaming::chain_with_a_gap(&site);
-        let lines = if is_adopted { [&[adopt], revoke] } else { [revoke, &[adopt]] };
-        lines.concat().into_iter().for_each(|line| drop(site.run(line).ok()));
+        is_adopted.then(|| adopt_the_second_shift(&site, &graz, false));
+        revoke.iter().for_each(|line| drop(site.run(line).ok()));
+        (!is_adopted).then(|| adopt_the_second_shift(&site, &graz, true));
         // Once a later revocation has had its effect, so has this one.
         let other = site.tablet("bay-3", &[]);
         other.record(&[measure("other", "bore", "10.0")]);
         other.sync(&graz).json();
         site.run("revoke fleet --name bay-3 --data graz --last-seal none").ok();
         await_counting(&graz, "other", 0);
-        assert_eq!(graz.reading("P")["measurements"]["bore"]["count"], 2, "{lines:?}");
+        assert_eq!(graz.reading("P")["measurements"]["bore"]["count"], 2, "{revoke:?}, {is_adopted}");
     }
 }
 
