@@ -122,6 +122,7 @@ For a first look, read these in order:
 - [Handing orders over before the count changes](handovers.md)
 - [Founding, and who changes who counts](founding.md)
 - [Sick plants, and stops that fail no order](sick-plants.md)
+- [Paused or cut off, and ticks that stand still](paused-or-cut-off.md)
 
 ## Spreading history among plants
 

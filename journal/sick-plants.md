@@ -34,7 +34,7 @@ Now a whole site is never passed over, and canvasses rest after a site was late.
 **A mistake:** at first, a dead broker made a plant think that it was cut off, and 51 of 246 holds said `copies: 1`. Links through a broker now keep their time to come back, as long as any plant is heard.
 
 **Holds at a plant that is cut off** stop waiting for silent keepers after 1.2 s. A pause of all keepers looks the same, so a plain hold can then say `copies: 1` where it used to wait. The hold is
-in force either way, and `min_copies` still waits.
+in force either way, and `min_copies` still waits. [A later change](paused-or-cut-off.md) tells the two apart, and mends the slow hub and the plant that is not heard.
 
 **Draining** follows the checks that `/health` has had. A fixed wait would slow every test and every stop by hand, and no wait would fail orders behind a balancer. The first version took the longest
 recent gap for the period, and one stray check made a stop take 17 s. It now takes the second longest.
