@@ -40,11 +40,20 @@ Only their timings were kept.
 | No sharing | 1.00, 1.04, 1.01 | 0.85 to 0.89 | 36, 41, 51 | 35, 42, 52 |
 | With sharing | 0.96, 0.95, 0.94 | 0.93 to 0.96 | 45, 58, 35 | 59, 70, 34 |
 
-**So sharing does not win where the plant has time to spare and its lanes are short.** It moves processor time, and that pays only at a plant whose cores are full. Where plants have about equal loads, as on the working day's six, none asks.
+In the last runs the plant's one core was nearly full: `twinlaw fleet --plants 8 --sites 2 --plant-cores 1 --largest-share 0.75 --order-rate 3600 --tablets 40 --duration-s 20 --parts 50000 --earlier-patches 100 --earlier-orders 5 --thorough-plants 0`.
+
+| | the largest plant's cores | a mate's | receipts' p99, ms | orders refused |
+| --- | --- | --- | --- | --- |
+| No sharing | 0.93, 0.97, 0.89 | 0.59, 0.64, 0.56 | 50, 115, 43 | none |
+| With sharing | 0.86, 0.95, 0.81 | 0.73, 0.76, 0.67 | 70, 1,080, 41 | 1.1% in the second run |
+
+**So sharing moved processor time, but won nothing for a client in either setting.** These runs are short, and at full size the cost of loading lanes grows over minutes.
+Where plants have about equal loads, none asks. A simulator's test shows that, but the working day's six plants were not run with sharing.
 
 ## Why it is off by default
 
-No run has yet shown a full plant that is sound with sharing and not without. Turn it on for a plant that refuses orders while its mates have time to spare.
+No run has yet shown a full plant that is sound with sharing and not without. It should be removed unless a run at full size shows one.
+It passed two recorded runs with `always`, under 62 faults in all, on a build from before its timers were changed. `when-loaded` and mates of the last release were not run under faults.
 
 ## Wrong guesses
 
