@@ -124,7 +124,9 @@ def test_a_long_table_of_uneven_parts_is_whole_in_order_and_at_its_frontier(shop
     parts = [f"{kind}/{min(number, 2_000 + number // 20_000):05}" for number in range(120_000)]
     ids, path = shop.deliver([measure(part, "1") for part in parts]), shop.folder / f"long.{kind}"
     frontier = shop.plant.frontier()
-    assert shop.plant.table("measurements", path, prefix=kind) == frontier["history_hash"]
+    shown = shop.plant.table("measurements", path, prefix=kind)
+    # The plant may seal its witness of the shift at any moment, which gives it another frontier.
+    assert shown in (frontier["history_hash"], shop.plant.frontier()["history_hash"])
     assert [id for (id,) in duckdb.execute(f"select id from '{path}'").fetchall()] == ids
     shop.deliver([measure(parts[0], "2"), measure(f"{kind}/new", "2")])
     assert shop.plant.table("measurements", path, prefix=kind, frontier=frontier) == frontier["history_hash"]
