@@ -37,8 +37,8 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// When a plant asks its mates to judge its orders.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum ShareOrders {
-    /// Sharing takes a fifth off a loaded plant's processor time. It is off since it costs a receipt 4 ms, and gains nothing
-    /// unless the plant's cores are full. Turn it on at a plant that refuses orders. See `journal/sharing-orders.md`.
+    /// Sharing takes up to a fifth off a loaded plant's processor time. It is off since it costs a receipt 4 ms, and no run
+    /// has yet shown a client any gain. See `journal/sharing-orders.md`.
     #[default]
     Never,
     /// While it has several times its share of the fleet's orders.
