@@ -71,7 +71,7 @@ It lacks the blocks that outlast drops, the sampling, and the class below. The c
 None of the second run's slowest syncs was overtaken by a drop. **Orders gained nothing that we could measure.**
 
 A trace of the scheduler then showed that the answers' threads ran for 1.4 s, slept for 1.3 s, and **waited 6.1 s for a core.**
-So up to three answers at a time now run in a class of their own, just below the urgent jobs. More than three are a storm, and run as before.
+So up to three answers at a time now run in a class of their own, just below the urgent jobs. More than three are a storm, and run as before. What the class gains has not been measured by itself.
 
 ## Memory
 

@@ -26,3 +26,5 @@ The cache counts as crowded until a whole length of the log has passed with noth
 
 With four plants at 0.4 of the working day's rates, keeping recent parts fell from 7.3% to 4.6% of a plant's profile. That is one run each, and the second was on an overloaded host.
 Filling the memo of each directory's names is 1.3 of those 4.6 points.
+
+`cases/archive/slow_or_dead_archive.py` has yet to run to its end with this design. On an overloaded host, two tries were still recording their shifts after 6 and 9 minutes.
