@@ -73,6 +73,17 @@ Neither day was read back, since the largest plant never answered all its orders
 1. Does the day hold with the cheaper dropped lanes, and with the largest plant's mates judging its orders?
 2. Is every answer right at full size with archives, drops and photos, through a power loss at the largest plant? A day with half of the orders should end, and can then be read back. Its times meet no target.
 
+## The third set: cheaper dropped lanes, and shared orders
+
+This build was `05b3f8e3` without a few small fixes, and every plant had `--share-orders when-loaded`. A median plant lost 7% of its time, ten lost over 10%, and the worst lost 30%.
+
+**[The working day](reports/cheaper-lanes-working-day.txt) held for about 100 s, and then did not.** We stopped it unchecked at 305 s. In its first minute, catch-up took 0.8 to 1.4 s at the median and about 2 to 4 s at the p99.
+Over the whole run those were 2.5 s and 71 s. The largest plant answered about 60% of its orders, and eras were 174 s behind.
+
+- **Mates judged only 756 orders.** A mate judges only while its load is low, and the largest plant's mates had under 0.3 of a core idle. So the run says nothing of what sharing gains, but that it cannot save this day.
+- **Drops now cost each plant 0.3 to 0.4 of a core** once they reach the day's own log. That took the largest plant's last idle time. At one plant, keeping recent parts took 15% of the busy time and folding the catalogue 9%, and both expand the same shifts again.
+- **A plant that falls behind spends its cores on comparing.** One site fell over a minute behind. At one of its plants, 37% of the busy time went in looking up the tips that peers' comparisons showed, on the state machine's thread, and imports got under 5%.
+
 ## What the runs changed
 
 - **A photo counts at two sites only where that is shown.** The report had taken two archives for two sites, though on one machine they are local folders that take a photo sooner than another site can.
