@@ -28,3 +28,6 @@ With four plants at 0.4 of the working day's rates, keeping recent parts fell fr
 Filling the memo of each directory's names is 1.3 of those 4.6 points.
 
 `cases/archive/slow_or_dead_archive.py` has yet to run to its end with this design. On an overloaded host, two tries were still recording their shifts after 6 and 9 minutes.
+
+**At full size it was no cheaper.** In one profile each of four plants it took 0, 0, 13 and 15% of the machine, where the throttled design took up to 6%.
+About two thirds of that was reading the log back and looking up its parts. We did not find out whether that was the one reading after a start, or more than 128,000 runs between two slow rounds.
