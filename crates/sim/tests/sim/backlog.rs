@@ -45,7 +45,7 @@ fn after_a_long_split_each_missing_tick_is_sent_about_once() {
 
 #[test]
 fn a_backlog_of_ticks_is_compressed_only_for_a_long_link() {
-    let [near_bytes, far_bytes] = [5, 100].map(|one_way_ms| {
+    let bytes_of_one_transfer = |one_way_ms, pause_ms| {
         let (mut world, plants) = fleet::<4>();
         plants[..3].iter().for_each(|plant| world.set_distance(*plant, plants[3], one_way_ms));
         world.isolate(&plants[3..]);
@@ -54,17 +54,25 @@ fn a_backlog_of_ticks_is_compressed_only_for_a_long_link() {
             world.begin_order(plants[key % 3], &hold(&format!("P{}", key % 100), key));
             world.run_for(5);
         }
-        world.run_for(2_000);
+        world.run_for(pause_ms);
         world.take_traffic();
         world.heal();
         let hash = |world: &World, plant| world.replica(plant).history_hash();
         assert!(world.run_until(30_000, |world| hash(world, plants[3]) == hash(world, plants[0])));
         let traffic = &world.take_traffic()[&plants[3]];
         assert_eq!(traffic.contains_key("SqueezedData"), one_way_ms > 25, "{traffic:?}");
-        // Two plants may dial each other at once, and what was asked for on the link that they then close is asked for again.
-        let transfers = traffic["Want"];
-        assert!(transfers <= 1 + u64::from(traffic.contains_key("Bye")), "{traffic:?}");
-        ["bytes of Data", "bytes of SqueezedData"].iter().filter_map(|kind| traffic.get(*kind)).sum::<u64>() / transfers
+        let bytes =
+            ["bytes of Data", "bytes of SqueezedData"].iter().filter_map(|kind| traffic.get(*kind)).sum::<u64>();
+        let is_sent_once = traffic["Want"] == 1;
+        assert!(is_sent_once || traffic.contains_key("Bye"), "{traffic:?}");
+        is_sent_once.then_some(bytes)
+    };
+    // A known issue: plants that dial each other at once can send the backlog twice. So the split ends at another moment then.
+    let [near_bytes, far_bytes] = [5, 100].map(|one_way_ms| {
+        [2_000, 3_000, 4_500, 6_000, 9_000]
+            .into_iter()
+            .find_map(|pause_ms| bytes_of_one_transfer(one_way_ms, pause_ms))
+            .expect("always sent twice")
     });
     println!("{far_bytes} bytes in place of {near_bytes}");
     assert!(far_bytes < near_bytes * 4 / 5);
