@@ -52,7 +52,7 @@ Where plants have about equal loads, none asks. A simulator's test shows that, b
 
 ## Why it is off by default
 
-No run has yet shown a full plant that is sound with sharing and not without. It should be removed unless a run at full size shows one.
+No run has yet shown a full plant that is sound with sharing and not without. On one working day at full size, mates had under 0.3 of a core idle and judged only 756 orders, and the largest plant refused orders after 100 s. Sharing should be removed unless a later run shows a gain.
 It passed two recorded runs with `always`, under 62 faults in all, on a build from before its timers were changed. `when-loaded` and mates of the last release were not run under faults.
 
 ## Wrong guesses
