@@ -104,3 +104,27 @@ Both are replaced by `stale components`, for each component by itself:
 | A release may omit a second copy of a settled failure. | The promise is that a plant judges each order twice, against what is settled and against all that it holds. The excuse read the part only with the copies, and also covered copies that had long spread. | A copy that has provably spread must be built on. Every release that leaves out any patch which its plant held must read `released` with all of them. That also covers values that fail only by the plan, which no check had. |
 | A struck hold may name a value that is still spreading. | Right, but the hold could name any value, and so excuse itself. | Each named value must be in question against a named strike, and must have been loaded before the hold. |
 | `struck held` demands only that the part does not end `released`. | As strict as [the rule](../spec/struck-values.md): a part with the hold never reads `released`, and one that reads otherwise for another cause is not yet owed it. But the load never took that other cause away. | The check stays. The load now has failing second values, and accepts their findings, after which the hold must come. |
+
+## What a second reader found
+
+A model that had not written the fold read it, and found it weaker than `faults/` in these places. Each mend has a story, but for the last three.
+
+| weaker | now |
+| --- | --- |
+| A release whose answer was lost, or that was a retry, was judged only against its own past. | P9, recalls, lots and failures go by every receipt for a release, in `Judge.releases`. |
+| A minority's release was judged only under a split. | It is judged under any cut, and beside dead plants. |
+| Errors passed unless they were listed, and an order with `min_copies` excused any refusal. | Each code has its calls or its fault, and any other error fails. |
+| A tablet that follows everything, and shifts with no answer, were not held to `P3 whole shifts` and `P5 gaps`. | They are. |
+| Latest trails were not judged, a page of the feed bound nothing, and listings had only old parts. | All three are judged, and so is every receipt with `expect`. |
+| Any plant with archives could take a cursor from before a wipe. | It must have leapt since. |
+| A wiped plant excused `out-of-touch` until the next barrier. | Only until 5 s after it has said that its doubt is over, if that is earlier. |
+| A write that hung passed. | The patient caller also writes patches and holds, and reads the feed. The courier waits as long. |
+| CI flipped no bit, and had no fleet of three. | It plays `three`. |
+
+These are still weaker:
+
+- Only the patient callers' calls must be answered in a minute. In `faults/` every call had to be. The other clients hang up after a few seconds, which is a fault that `faults/` lacked.
+- A page of the feed binds later reads only by the one change of it that is recorded.
+- A right telling must pass only its own check, and not all.
+- In CI, `BY_CHANCE` violations may go uncaught. Their checks `backups` and `recall stops releases` have stories too. `turns` and the struck values have none, and `faults/` had no such checks.
+- A cursor that is taken after a leap is not held to [the newer rule](../spec/api.md) that the plant has all that the cursor showed.

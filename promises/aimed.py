@@ -59,6 +59,14 @@ def long_pause(nemesis: Nemesis) -> None:
     time.sleep(23)
 
 
+def flip_bits(nemesis: Nemesis) -> None:
+    """A bit flips at a plant and at a tablet, and another plant loses its index."""
+    flipped, unindexed = nemesis.rng.sample(nemesis.fleet.plants, 2)
+    for node, kind in ((flipped, "flip"), (nemesis.rng.choice(nemesis.fleet.tablets), "flip"), (unindexed, "unindex")):
+        time.sleep(1)
+        nemesis.hit(node, kind)
+
+
 def lose_a_floor(nemesis: Nemesis) -> None:
     nemesis.hit(nemesis.rng.choice(nemesis.fleet.plants), "unfloor")
 

@@ -7,14 +7,15 @@ from functools import partial
 
 import seals
 from nodes import Fleet, Node, within
-from parts import LAWS
+from parts import LAWS, PATIENCE_S
 
 SEALED_HEAD = re.compile(rb"(\x83\x01|\x84\x02)\x86\x01\x58\x20")  # Up to the writer. The fourth byte is the version.
 UNREAD = ("catching-up", "busy", "stopping", "storage", "disk-full")
 
 
 def hand(plant: Node, case: str, body: bytes, sound: bool = False, may_be_away: bool = False) -> int:
-    stamp, _ = plant.call("POST", "receive", body, Content_Type="application/octet-stream")
+    stamp, _ = plant.call("POST", "receive", body, PATIENCE_S, Content_Type="application/octet-stream")
+    plant.events.append(stamp | {"is": "patient", "path": "receive"})
     if not may_be_away or stamp["code"] and stamp.get("problem") not in UNREAD:
         plant.events.append(stamp | {"is": "file", "case": case, "sound": sound})
     return int(stamp["code"])

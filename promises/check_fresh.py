@@ -11,7 +11,7 @@ from typing import NamedTuple
 from checking import Judge, parts_of, place, releases, stays_queued, true_time
 from lane import Lane, bits, heads
 from laws import State
-from parts import CHANGING_LISTS, CROWD, FOLLOWED
+from parts import CHANGING_LISTS, CROWD, FOLLOWED, FOLLOWS_ALL
 from record import Json
 
 Promise = tuple[object, ...]  # The check's name, and whom it binds.
@@ -43,6 +43,10 @@ def sights(judge: Judge) -> Iterator[tuple[Lane, Json, int]]:
         shown += [(part, deep, heads(it["basis"]) if it else []) for part, it in deep["answer"]["parts"].items()]
     for order in judge.record.answered("order"):
         shown += [(part, order, heads(basis)) for part, basis in order["answer"]["bases"].items()]
+    shown += [(trail["part"], trail, trail["heads"]) for trail in judge.record.of("trail")]
+    for page in (it for it in judge.record.of("changes") if it["node"].startswith("plant")):
+        # Like a retry, a page may give an earlier basis than the latest.
+        shown += [(it["part"], page | {"retry": True}, heads(it["basis"])) for it in page["changes"]]
     given: set[str] = set()
     for shift in sorted(judge.record.answered("record"), key=lambda shift: shift["t1"]):
         last = {patch["part"]: id_ for patch, id_ in zip(shift["patches"], shift["ids"], strict=True)}
@@ -196,6 +200,8 @@ def of_answers(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
             for other, m in (sibling for n in bits(new) for sibling in others[lane.part].get(n, [])):
                 if is_current(judge, call, other.part):
                     timelines[other.part].append(Moment(call["t1"], ("P3 whole ticks", node, life), 1 << m, call))
+    for order, lane, n in judge.releases:  # These include retries, and calls that got no answer.
+        timelines[lane.part].append(Moment(order["t0"], None, lane.pasts[n], order))
     for read in judge.record.of("read"):
         if read["code"] == 409 and read["asked"] and (state := judge.state(read["part"], read["asked"])):
             timelines[read["part"]].append(Moment(read["t0"], None, state.entries, read))
@@ -222,6 +228,10 @@ def of_syncs(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
                     )
 
 
+def has_everything(node: str) -> bool:
+    return node.startswith("plant") or node == FOLLOWS_ALL
+
+
 def of_chains(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
     """P3 and P5: a plant that shows a patch shows its whole shift, and all that its tablet had acknowledged before on that disk."""
     chains, origins = defaultdict[tuple[str, int], list[Json]](list), dict[str, Json]()
@@ -229,10 +239,14 @@ def of_chains(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
         if shift["name"] not in judge.saved_again:
             chains[shift["node"], shift["life"]].append(shift)
             origins |= dict.fromkeys(shift["ids"], shift)
+    for shift in (it for it in judge.record.of("record") if not it["ids"] and it["name"] not in judge.saved_again):
+        if all(lines := judge.lines_of(shift)):
+            ids = [line["id"] for line in lines if line]
+            origins |= dict.fromkeys(ids, shift | {"ids": ids})
     adopted = first_adoptions(judge)
     seen, reached, owed = defaultdict[object, int](int), defaultdict[object, int](int), set[tuple[object, str]]()
     for lane, call, entries in sights(judge):
-        if call["is"] != "read" or not call["node"].startswith("plant"):
+        if call["is"] not in ("read", "trail", "changes") or not has_everything(call["node"]):
             continue
         reader = call["node"], call["life"]
         new, seen[reader, lane.part] = entries & ~seen[reader, lane.part], entries | seen[reader, lane.part]
@@ -294,6 +308,7 @@ def of_restores(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
 def binding(judge: Judge, call: Json) -> list[Promise]:
     node, life = call["node"], call["life"]
     promises: list[Promise] = [("P1 durable", node, life), ("P3 whole ticks", node, life), ("backups", node, life)]
+    promises += [("P3 whole shifts", node, life), ("P5 gaps", node, life)] * has_everything(node)
     if not node.startswith("plant"):
         return [*promises, ("synced", node, life)]
     if is_release(call):
@@ -304,8 +319,7 @@ def binding(judge: Judge, call: Json) -> list[Promise]:
         promises.append(("failures stop releases", node, life))
     if call["is"] != "order" or is_release(call):  # A hold never waits for a search.
         promises.append(("P1 archived", "plant"))
-    promises += [("P3 whole shifts", node, life), ("P5 gaps", node, life), ("P8 caught up", node, life)]
-    return [*promises, ("P8 caught up", "plant"), ("P8 own orders", node)]
+    return [*promises, ("P8 caught up", node, life), ("P8 caught up", "plant"), ("P8 own orders", node)]
 
 
 def took_from_a_tablet(judge: Judge, call: Json) -> bool:
@@ -444,16 +458,16 @@ def blind(judge: Judge) -> None:
             judge.demand("copies", order["answer"]["copies"] <= len(in_reach), f"{place(order)} has only {in_reach}")
             sites = judge.losses.sites_of(in_reach)
             judge.demand("sites", order["answer"]["sites"] <= len(sites), f"{place(order)} has only sites {sites}")
-        if not releases(order):
-            continue
-        receipt = lane.lines[n]
-        at = true_time(judge, receipt["at"])
-        judge.demand("P9 allow_stale", receipt.get("allow_stale") == order.get("allow_stale"), place(order))
-        if order.get("allow_stale"):
-            continue
+        if releases(order):
+            judge.demand("P9 allow_stale", lane.lines[n].get("allow_stale") == order.get("allow_stale"), place(order))
+    for order, lane, n in (it for it in judge.releases if not it[0]["allow_stale"]):
+        at = order["t1"]
         asked = max(at - TOUCH_S, order["t0"])  # A plant asks the others after the release has come.
         lacking = held_by_most(judge, seen[lane.part], at - TOUCH_S) & lane.kinds["receipt"] & ~lane.pasts[n]
         judge.demand("P9 not blind", not lacking, f"{place(order)} lacks {lacking and lane.first(lacking)['key']}")
+        if judge.reach.is_steady(asked, at):
+            reached, all_ = judge.reach.in_reach(order["node"], asked, at), counted(judge, at)
+            judge.demand("P9 over half", 2 * len(reached) > len(all_), f"{place(order)} could reach only {reached}")
         for split in (split for split in splits if split["t"] < asked and order["t1"] < split["until"]):
             plants = settled(judge, order, split["t"], "retire")
             heard = plants & beside(order, split)

@@ -38,7 +38,7 @@ def releases(judge: Judge) -> None:
             entries |= more if time < order["t0"] else 0
         return entries
 
-    for order, own, n in judge.decided():
+    for order, own, n in judge.releases:
         if order["steps"][-1] != {"kind": "release", "part": own.part} or not own.part.startswith(IN_LOTS):
             continue
         below = [judge.state(it["part"], it["basis"]) for it in own.lines[n]["named"]]

@@ -120,7 +120,9 @@ def judge_receipts(judge: Judge, lane: Lane) -> None:
             judge.demand("P3 causes", is_there, f"{lane.part}: {receipt['key']} rests on a lost basis: {named}")
     every = 1 + len(lane.steps) // BUSY_RECEIPTS if lane.part.startswith("BUSY") else 1
     for count, (n, steps) in enumerate(lane.steps.items()):
-        if count % every == 0 or any(step["kind"] == "release" and step["out"] is not None for step in steps):
+        if count % every == 0 or any(
+            it["kind"] == "release" and it["out"] is not None or "expect" in it for it in steps
+        ):
             judge_receipt(judge, lane, n)
 
 
@@ -189,7 +191,7 @@ def recalls(judge: Judge) -> None:
     for _, call, entries in (sight for sight in sights(judge) if sight[0] is lane):
         for step in (step for step in lane.effects(entries) if step["kind"] == "recall" and "gauge" in step):
             heard[call["node"], call["life"]].setdefault(step["gauge"], call["t1"])
-    for order, own, n in judge.decided():
+    for order, own, n in judge.releases:
         if is_release(order) and own.part == order["steps"][-1]["part"] and own.part.startswith(GAUGED):
             below = [it for it in own.lines[n]["named"] if not it["written"]]
             states = [State(own, own.pasts[n]), *(judge.state(it["part"], it["basis"]) for it in below)]

@@ -6,6 +6,7 @@ from collections import defaultdict
 
 from check_fresh import needs_touch
 from checking import Judge, place
+from reach import RELINK_S
 from record import Json
 
 KEEPERS_WAIT_S = 29  # An order waits 30 s for its keepers.
@@ -37,6 +38,13 @@ def copies(judge: Judge) -> None:
             judge.cases["keepers"] += said > 1
 
 
+def doubted_until(judge: Judge, loss: Json) -> float:
+    """Until the plant has said that its doubt is over and the others can have heard that, or a barrier has proved as much."""
+    own = (it for it in judge.record.of("status") if it["node"] == loss["node"] and it["life"] > loss["lost_life"])
+    said = (it["t1"] + RELINK_S for it in own if it["ready"] and it["counts"] and not it["counting_problem"])
+    return float(min([judge.losses.spread_by(loss["t"]), *said]))
+
+
 def touch(judge: Judge) -> None:
     """Only a release without `allow_stale` waits for touch, and it is refused only with half of the plants in trouble."""
     for order in judge.record.of("order"):
@@ -46,7 +54,7 @@ def touch(judge: Judge) -> None:
             troubled = judge.reach.around(order["node"], order["t0"], order["t1"])
             # A plant that has lost its disk helps no release until a majority, or an operator, has ended its doubt.
             lost = (it for it in judge.losses.lost if it["node"].startswith("plant") and it["t"] < order["t1"])
-            troubled |= {it["node"] for it in lost if order["t0"] < judge.losses.spread_by(it["t"])}
+            troubled |= {it["node"] for it in lost if order["t0"] < doubted_until(judge, it)}
             has_cause = order["node"] in troubled or 2 * len(troubled) >= len(judge.reach.plants(order["t0"]))
             judge.demand("P9 out-of-touch", has_cause, f"{place(order)} was refused, with trouble only at {troubled}")
 

@@ -3,6 +3,7 @@
 import hashlib
 from collections import defaultdict
 
+from check_fresh import Shown
 from check_tablets import is_served
 from checking import Judge, place
 from laws import WORST_FIRST, reach
@@ -177,6 +178,16 @@ def pages(judge: Judge) -> None:
             statuses.setdefault((frontier, it["part"]), it["status"]) == it["status"] for it in listing["rows"]
         )
         judge.demand("listings", is_same, f"{place(listing)} differs from another listing at its frontier")
+    shown = Shown(judge)
+    for listing in judge.record.of("growing-listing"):
+        life = listing["node"], listing["life"]
+        held = {part for *own, part in shown.rows if tuple(own) == life and part.startswith(listing["prefix"])}
+        lacking = {part for part in held - set(listing["parts"]) if shown.before(*life, part, listing["t0"])}
+        judge.demand("listings", not lacking, f"{place(listing)} leaves out {sorted(lacking)[:3]}, which it had shown")
+    for trail in judge.record.of("trail"):
+        entries = judge.lanes[trail["part"]].under(trail["heads"])
+        is_whole = entries is None or entries.bit_count() == trail["lines"]
+        judge.demand("P3 causes", is_whole, f"{place(trail)} has other lines than its heads and their ancestors")
     for framed in judge.record.of("framed"):
         judge.demand("P2 same frontier", len(set(framed["shas"])) <= 1 >= len(set(framed["statuses"])), str(framed))
     for page in judge.record.of("changes"):
@@ -185,8 +196,9 @@ def pages(judge: Judge) -> None:
                 judge.demand("feed", state.status == change["status"], f"{place(page)}: {change} is {state.status}")
     for call in (it for it in judge.record.of("old-cursor") if it["node"].startswith("plant")):
         loss = losses.began_with(call["node"], call["life"])
-        # With archives it may, if it gives each part that the cursor may lack. `check_end.feeds` judges that.
-        is_sound = loss and loss["fault"] != "wipe" or judge.has_archives
+        # After a leap it may, if it gives each part that the cursor may lack. `check_end.feeds` judges that.
+        leaps = (it["t"] for it in judge.record.of("leapt") if it["node"] == call["node"])
+        is_sound = loss and (loss["fault"] != "wipe" or any(loss["t"] < time < call["t1"] for time in leaps))
         judge.demand("feed", is_sound, f"{place(call)} took a cursor from before a wipe")
     for stale in judge.record.of("stale"):
         pages = (page["t0"] for page in judge.record.of("changes") if page["node"] == stale["node"])

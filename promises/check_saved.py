@@ -5,8 +5,7 @@ import re
 from collections import Counter, defaultdict
 
 from check_fresh import LET_GO_S, is_followed, lettings_go
-from check_shown import WRITES_NOTHING
-from checking import Judge, parts_of, place, releases, true_time
+from checking import WRITES_NOTHING, Judge, parts_of, place, releases, true_time
 from lane import bits, heads
 from parts import PEOPLE
 from record import Json

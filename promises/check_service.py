@@ -8,12 +8,19 @@ from record import Json
 READY_LAG_S = 0.1
 STOPPING_S = 10  # The load drains a node for no longer.
 PART_READS = ("/v1/reading", "/v1/trail", "/v1/export")
-ONLY_AT = {
-    "no-such-photo": ("/v1/photo",),
-    "unreachable": ("/v1/sync",),
-    "stale-cursor": ("/v1/changes", "/v1/parts"),
-    "out-of-touch": ("/v1/orders", "/v1/order-stream", "/v1/found"),
+OF_A_PART = "reading trail export graph uses known work table to-sign dry-run"
+ORDERS = "orders order-stream"
+ONLY_AT = {  # These need no fault, but only these calls may get them.
+    "no-such-part": OF_A_PART,
+    "no-such-photo": "photo",
+    "basis-not-held": f"reading trail table {ORDERS}",
+    "may-be-recorded": "files",
+    "unreachable": "sync",
+    "stale-cursor": "changes parts",
+    "out-of-touch": f"{ORDERS} found",
+    "busy": f"{OF_A_PART} {ORDERS} frontier recalls parts changes sync receive send verify found",
 }
+DEFERRED_AT = {"plant": f"{ORDERS} dry-run export photo receive", "tablet": "sync known work to-sign"}
 CODES = {
     400: "bad-input wrong-role",
     401: "unauthorized",
@@ -28,16 +35,17 @@ CODES = {
 }
 
 
-def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]]) -> bool:
+def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]], demanding: set[tuple[str, float]]) -> bool:
     def befell(kind: str) -> bool:
         faults = (fault for fault in judge.losses.of(kind) if fault["node"] == error["node"])
         return any(
             fault["t"] < error["t1"] and error["t0"] < float(fault.get("until") or error["t0"]) + 3 for fault in faults
         )
 
+    call = error["path"].removeprefix("/v1/")
     match error["problem"]:
         case code if code in ONLY_AT:
-            return error["path"] in ONLY_AT[code]
+            return call in ONLY_AT[code].split()
         case "storage" | "disk-full":
             return befell("full-disk") or error["problem"] == "storage" and befell("hung-disk")
         case "stopping":
@@ -46,9 +54,16 @@ def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]]) -> bo
             stops = (time for time in (*asked, *own) if time < error["t1"] + READY_LAG_S)
             return any(error["t0"] < judge.reach.back(error["node"], time + STOPPING_S) for time in stops)
         case "deferred" if error["node"].startswith("tablet") and error["path"] in PART_READS:
-            return "work list has changed" not in error["error"] or may_be_withheld(judge, error)
-        case "deferred" | "busy" if error["path"] == "/v1/patches":
-            return False
+            return call == "export" and "is owed a void" in error["error"] or may_be_withheld(judge, error)
+        case "deferred" if call in (
+            "patches",
+            "files",
+        ):  # spec/disks.md: as for a correction of a part that was let go.
+            return bool(judge.record.theme["budgets"])
+        case "deferred":
+            return call in DEFERRED_AT[error["node"].split("-")[0]].split()
+        case "too-few-copies" if (error["node"], error["t0"]) in demanding:
+            return True
         case "bad-input" if "withdrawn" in error["error"]:
             recalls = (it for it in judge.record.of("order") if it["steps"][0].keys() >= {"stamp", "text"})
             return any(it["t0"] < error["t1"] for it in recalls)
@@ -65,7 +80,7 @@ def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]]) -> bo
         case "releases-stopped":
             return False
         case "catching-up":
-            return bool(error["node"].startswith("plant") or error["path"] == "/v1/sync")
+            return bool(error["node"].startswith("plant") and call != "status" or error["path"] == "/v1/sync")
         case "refused" if error["path"] == "/v1/sync":
             return "revoked" in error["error"] and bool(judge.losses.of("revoke"))
         case "bad-input" if "has not come by this plant's clock" in error["error"]:
@@ -73,7 +88,7 @@ def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]]) -> bo
             return any(it["hours"] < 0 for it in settings[max(0, sum(it["t"] < error["t0"] for it in settings) - 1) :])
         case "bad-input" | "wrong-role" | "unauthorized" | "key-reused" | "refused" | "too-few-copies":
             return (error["node"], error["t0"]) in provoked or error["problem"] == "unauthorized" and befell("replace")
-    return True
+    return False
 
 
 def has_damage(judge: Judge, event: Json) -> bool:
@@ -117,11 +132,11 @@ def is_catching_up(judge: Judge, backup: Json) -> bool:
 
 def errors(judge: Judge) -> None:
     provoked = {(call["node"], call["t0"]) for kind in ("misuse", "reuse", "file") for call in judge.record.of(kind)}
-    provoked |= {(it["node"], it["t0"]) for it in judge.record.of("order") if it.keys() & {"min_copies", "min_sites"}}
+    demanding = {(it["node"], it["t0"]) for it in judge.record.of("order") if it.keys() & {"min_copies", "min_sites"}}
     for error in judge.record.of("error"):
         listed = error["problem"] in CODES.get(error["status"], "").split() and error["error"]
         judge.demand("error codes", listed and (error["status"] != 503 or error["retry_after"]), error.__str__)
-        judge.demand("errors have a cause", has_cause(judge, error, provoked), error.__str__)
+        judge.demand("errors have a cause", has_cause(judge, error, provoked, demanding), error.__str__)
     for answer in judge.record.of("schema"):
         judge.demand("answers as described", not answer["fault"], str(answer["fault"]))
     for call in judge.record.of("misuse"):

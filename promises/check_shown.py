@@ -4,12 +4,11 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from check_fresh import Shown, is_followed
-from checking import Judge, parts_of, place
+from checking import WRITES_NOTHING, Judge, parts_of, place
 from lane import heads
 from parts import BUSY, SHARED
 from record import Json
 
-WRITES_NOTHING = ("out-of-touch", "deferred", "busy", "catching-up", "archive-stalled")
 CAUSES = {"scrapped": "scrapped", "contested": "contests", "held": "holds", "nonconforming": "open_findings"}
 
 

@@ -119,9 +119,9 @@ def make_shift(rng: random.Random, name: str, size: int, shared: list[str]) -> l
     return patches
 
 
-def send(tablet: Node, key: str | None, body: bytes) -> tuple[Json, Json | None]:
+def send(tablet: Node, key: str | None, body: bytes, seconds: float = 15) -> tuple[Json, Json | None]:
     headers = {"Content_Type": "application/x-ndjson"} | ({"Idempotency_Key": key} if key else {})
-    stamp, answer = tablet.call("POST", "patches", body, 15, **headers)
+    stamp, answer = tablet.call("POST", "patches", body, seconds, **headers)
     return stamp, json.loads(answer) if stamp["code"] == 200 else None
 
 
@@ -134,6 +134,7 @@ def record(
     more: Iterable[Json] = (),
     is_plain: bool = False,
     is_keyed: bool = True,
+    seconds: float = 15,
 ) -> Json:
     """Records one shift in one call. With no answer it is sent again under its key, but never to another disk."""
     shared = [] if is_plain or tablet.name == "tablet-bulk" else [rng.choice(BUSY), *rng.sample(SHARED, 3)]
@@ -153,7 +154,7 @@ def record(
     told = {"is": "record", "name": name, "t0": began, "patches": patches, "ids": None, "is_keyed": is_keyed}
     fleet.events.intend(tablet.unanswered() | told)
     for _ in range(4 if is_keyed else 1):
-        stamp, answer = send(tablet, name if is_keyed else None, body)
+        stamp, answer = send(tablet, name if is_keyed else None, body, seconds)
         if answer or fleet.stopping.wait(0.5) or tablet.life != life:
             break
     ids = answer and answer["ids"] or None

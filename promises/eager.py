@@ -5,11 +5,13 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import clients
 from calls import order
 from nodes import Fleet, Node
-from parts import BUSY, SHARED, SHOP, revise
+from parts import BUSY, PATIENCE_S, SHARED, SHOP, revise
 
 WATCH_MS = 4_000
+WRITES = ("sync", "patches", "orders")
 
 
 def greeter(fleet: Fleet, plant: Node, rng: random.Random) -> None:
@@ -54,3 +56,22 @@ def contender(fleet: Fleet, rng: random.Random) -> None:
                 keys = [f"contender-{fleet.mark}{n}-{0 if is_twice else k}" for k in range(2)]
                 send = partial(order, steps=steps, retry=is_twice, seconds=2)
                 list(pool.map(send, rng.choices(fleet.plants, k=2), keys))
+
+
+def patient_caller(fleet: Fleet, rng: random.Random) -> None:
+    """Reads and writes, and waits longer than any fault lasts, and than any wait that the manual allows."""
+    for n in itertools.takewhile(lambda _: not fleet.stopping.wait(0.1), itertools.count()):
+        plant, tablet, part = rng.choice(fleet.plants), rng.choice(fleet.tablets), rng.choice(SHOP)
+        paths = [f"{view}?part={part}" for view in ("reading", "trail", "export")] + [f"reading?part={part}&deep=true"]
+        name = f"waiting.{fleet.mark}{n}"
+        match path := rng.choice([*paths, "status", "frontier", "parts?prefix=SHOP", "changes", *WRITES * 3]):
+            case "sync":
+                stamp = tablet.sync(plant, PATIENCE_S)
+            case "patches":
+                stamp = clients.record(fleet, tablet, rng, name, 3, is_plain=True, is_keyed=False, seconds=PATIENCE_S)
+            case "orders":
+                hold = {"kind": "hold", "part": f"WAITING/{name}", "ref": name, "text": "wait"}
+                stamp = order(plant, name, [hold], seconds=PATIENCE_S)
+            case _:
+                stamp = rng.choice([plant, tablet]).call("GET", path, seconds=PATIENCE_S)[0]
+        fleet.events.append({it: stamp[it] for it in ("node", "t0", "t1", "code")} | {"is": "patient", "path": path})

@@ -221,7 +221,7 @@ def play(host: Host, start: float, kinds: list[str]) -> None:
         clients.probes,
         watchers.rounds,
     ]
-    loops += [watchers.auditor, watchers.deep_again, watchers.patient_caller, tables.analyst]
+    loops += [watchers.auditor, watchers.deep_again, eager.patient_caller, tables.analyst]
     loops += [eager.contender, eager.shift_watcher, *[shop.recalls] * (host.index == 0)]
     with ThreadPoolExecutor(1_000) as pool:
         try:

@@ -23,6 +23,7 @@ LAWS, UNFINALISED_LAWS = 6, 5  # Both have the same rules.
 LINKED_TABLETS = ("tablet-0", "tablet-1", "tablet-2", "tablet-3")  # Each has a plant as its `--peer`.
 CHANGING_LISTS = ("tablet-3", "tablet-5", "tablet-6")  # These keep dropping lanes. The others follow all of FOLLOWED.
 CROWD = "tablet-crowd-"  # Each of these follows a few parts, and dials its plant past the proxies.
+FOLLOWS_ALL = "tablet-4"
 SELDOM_WATCHED = "tablet-8"  # With budgets, a part can leave its list and be let go of between two pages of its feed.
 WATCHED_TABLETS = ("tablet-0", "tablet-4", "tablet-7", SELDOM_WATCHED)  # Their feeds are followed, as each plant's is.
 

@@ -564,10 +564,12 @@ if __name__ == "__main__":
         unfair |= {name for name, is_wrong in broken if not is_wrong}
         if not (waiting := [name for name in waiting if (name, True) not in broken]):
             break
-    tried -= BY_CHANCE
+    by_chance = [name for name in waiting if name in tried & BY_CHANCE]
+    tried = (tried | STORIES.keys()) - BY_CHANCE
     missed, unfit = [name for name in waiting if name in tried], [name for name in waiting if name not in tried]
     print(f"caught {len(names) - len(waiting)} of {len(names)} planted violations; missed {missed}")
-    print(f"these records lack the calls for: {unfit}")
+    print(f"planted and not caught, perhaps for want of a coincidence: {by_chance}")
+    print(f"these records lack the calls for: {[name for name in unfit if name not in by_chance]}")
     print(f"right tellings that broke their check: {sorted(unfair)}")
     print(f"checks with no planted violation: {sorted(unplanted)}")
     sys.exit(bool(missed or unfit and not options.if_possible or unplanted or unfair))

@@ -1,11 +1,12 @@
 """Short stories that happen long after a run. Each is told twice: the wrong telling must break its check, and the right one must not."""
 
 import base64
+import hashlib
 from collections.abc import Callable
 from datetime import UTC, datetime
 
 from checking import Judge
-from parts import CHANGING_LISTS, SHARED, SHOP
+from parts import BUILT, CHANGING_LISTS, FOLLOWS_ALL, RECALLS, SHARED, SHOP
 from planted_rules import LATE, first
 from record import Json, Record
 
@@ -574,6 +575,99 @@ def a_plant_releases_past_a_flag_that_another_has_deferred(story: Story, wrong: 
     story.order("plant-1", 7 if wrong else 5, RELEASE, bases=bases, verdict="accepted")
 
 
+def decide(story: Story, key: str, step: Json, outcome: Json, time: float) -> str:
+    """The first plant accepts an order, on top of the lane's last line. The client gets no answer. Gives the receipt's basis."""
+    trail, writer = story.record.trails.setdefault(step["part"], []), first(story.record, "member")["writer"]
+    submitted, decided = (hashlib.sha256(f"{key}{n}".encode()).hexdigest() for n in range(2))
+    both = {"part": step["part"], "writer": writer, "key": key, "order": key, "height": 10**6}
+    parents, at = [line["id"] for line in trail[-1:]], datetime.fromtimestamp(LATE + time, UTC).isoformat()
+    trail.append(both | {"kind": "submission", "id": submitted, "parents": parents, "steps": [step | {"id": key}]})
+    receipt = {"kind": "receipt", "id": decided, "parents": [submitted], "verdict": "accepted", "named": []}
+    trail.append(both | receipt | {"at": at, "outcomes": [outcome]})
+    story.order("plant-0", time - 0.1, step, 2).update(key=key, code=0, answer=None)
+    return basis_of(decided)
+
+
+def release_unanswered(story: Story, part: str, time: float) -> None:
+    outcome = {"replaces": [], "revisions": ["plan"], "covers": ["plan"], "changes": 1}
+    decide(story, "release", {"kind": "release", "part": part}, outcome, time)
+
+
+def measured_part(story: Story, part: str) -> None:
+    decide(
+        story, "plan", {"kind": "revise", "part": part, "revision": "B", "plan": "B"}, {"replaces": [], "ends": []}, 0
+    )
+    value = {"kind": "measure", "part": part, "characteristic": "C1", "value": "10", "gauge": "G-story", "seen": []}
+    trail, at = story.record.trails[part], datetime.fromtimestamp(LATE, UTC).isoformat()
+    trail.append(
+        value | {"id": "76" * 32, "height": 3, "parents": [trail[-1]["id"]], "writer": "", "source": "v", "at": at}
+    )
+
+
+@breaks("recall stops releases")
+def an_unanswered_release_rests_on_a_recalled_gauge(story: Story, wrong: bool) -> None:
+    measured_part(story, part := f"{BUILT}story")
+    basis = decide(story, "recall", {"kind": "recall", "part": RECALLS, "gauge": "G-story"}, {}, 1)
+    story.read("plant-0", 2 if wrong else 4, RECALLS, basis)
+    release_unanswered(story, part, 3)
+
+
+@breaks("P9 over half")
+def an_unanswered_release_is_judged_behind_single_cuts(story: Story, wrong: bool) -> None:
+    measured_part(story, "STORY/1")
+    story.fault("fray", 1, 9, cut=[["plant-0", it] for it in story.plants[1 if wrong else 2 :]], delays=[])
+    release_unanswered(story, "STORY/1", 3)
+
+
+@breaks("P1 durable")
+def an_unanswered_release_passes_a_flag_that_was_shown(story: Story, wrong: bool) -> None:
+    measured_part(story, "STORY/1")
+    release_unanswered(story, "STORY/1", 3)
+    trail = story.record.trails["STORY/1"]
+    trail.append(trail[2] | {"kind": "flag", "id": "75" * 32, "source": "f", "code": "DENT"})
+    story.read("plant-0", 2 if wrong else 4, "STORY/1", basis_of("75" * 32), shows={"entries": 3})
+
+
+@breaks("backups")
+def a_backup_lacks_what_its_plant_had_shown(story: Story, wrong: bool) -> None:
+    story.read("plant-0", 1, "STORY/1", story.shift(OFFLINE, 0, "STORY/1"))
+    story.wipe("plant-0", 3, kept_s=2 if wrong else 0)
+    story.read("plant-0", 4, "STORY/1", None)
+
+
+@breaks("P5 gaps")
+def a_tablet_that_follows_everything_shows_a_gap(story: Story, wrong: bool) -> None:
+    blame_marks_on_another(story.record)
+    story.shift(OFFLINE, 0, "STORY/1")
+    story.read(node := FOLLOWS_ALL if wrong else "tablet-7", 2, "STORY/2", story.shift(OFFLINE, 1, "STORY/2"))
+    story.read(node, 3, "STORY/1", None)
+
+
+@breaks("P1 durable")
+def a_trail_lacks_what_the_feed_has_shown(story: Story, wrong: bool) -> None:
+    change = {"part": "STORY/1", "basis": story.shift(OFFLINE, 0, "STORY/1")}
+    story.call("changes", "plant-0", 1 if wrong else 3, changes=[change])
+    story.call("trail", "plant-0", 2, part="STORY/1", heads=[], lines=0)
+
+
+@breaks("listings")
+def a_listing_leaves_out_a_new_part(story: Story, wrong: bool) -> None:
+    story.record.events["search"] = []  # The run's own listings lack that part too.
+    story.read("plant-0", 1, "STORY/1", story.shift(OFFLINE, 0, "STORY/1"))
+    story.call("growing-listing", "plant-0", 2 if wrong else 0, prefix="STORY/", parts=[])
+
+
+@breaks("errors have a cause")
+def a_plant_defers_a_reading(story: Story, wrong: bool) -> None:
+    story.error("plant-0", 0, "deferred", "/v1/reading" if wrong else "/v1/orders")
+
+
+@breaks("errors have a cause")
+def an_order_that_demands_copies_is_called_bad(story: Story, wrong: bool) -> None:
+    story.order("plant-0", 0).update(min_copies=3)
+    story.error("plant-0", 0, "bad-input" if wrong else "too-few-copies", "/v1/orders")
+
+
 @breaks("stale components")
 def a_component_is_not_held_after_a_sync(story: Story, wrong: bool) -> None:
     story.wipe(OFFLINE, 0)
@@ -647,8 +741,7 @@ def a_key_is_called_withdrawn_too_early(story: Story, wrong: bool) -> None:
 
 @breaks("feed")
 def a_cursor_from_before_a_wipe_is_taken(story: Story, wrong: bool) -> None:
-    for status in story.judge.rest["statuses"]:
-        status["archive"] = None
+    story.add("leapt", node="plant-0", t=LATE)
     story.wipe("plant-0", 1, kept_s=None if wrong else 0)
     story.call("old-cursor", "plant-0", 2)
 

@@ -16,6 +16,7 @@ LOGGED = {
     "serving": "INFO serving",
     "let-go": "let go of old history",
     "stopped": "INFO stopping",
+    "leapt": "going on from the archive's latest era",
 }
 
 

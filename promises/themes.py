@@ -73,6 +73,7 @@ THEMES = {
     "rollback": Theme(plants=(3, 4, 5), aimed={"lost_cause": 0.3}, once=("roll_back_all", "roll_back_all")),
     "stolen": Theme(plants=(5, 6), aimed={"lost_cause": 0.2}, once=("steal_plant", "revoke_tablet", "steal_plant")),
     "small": Theme(plants=(2, 3), plant_losses=(1,), aimed={"lost_cause": 0.4, "join": 0.15}),
+    "three": Theme(plants=(3,), plant_losses=(1,), once=("flip_bits",)),
     "frayed": Theme(frayed=1, disk_trouble=0.15),
     "shift-change": Theme(plants=(6,), tablets=24, sites=2, plant_losses=(0, 1), once=("shift_change",) * 2),
     "sectors": Theme(plant_losses=(0, 0, 1), disk_trouble=0.6, troubles=("lose_sectors",)),

@@ -6,7 +6,7 @@ import re
 import threading
 
 from nodes import Fleet, Node, cli, now, sha
-from parts import FOLLOWED, PATIENCE_S, RECALLS, SELDOM_WATCHED, SHARED, SHOP
+from parts import FOLLOWED, RECALLS, SELDOM_WATCHED, SHARED, SHOP, STAMPED, STRUCK
 from record import Json
 
 
@@ -127,6 +127,22 @@ def listed(plant: Node) -> None:
         plant.events.append(stamp | rows | {"is": "listing"})
 
 
+def listed_anew(plant: Node, prefix: str) -> None:
+    """Parts with this prefix are still being made."""
+    stamp, page = plant.get("parts", prefix=prefix, limit="10000")
+    if stamp["code"] == 200:
+        parts = [row["part"] for row in json.loads(page)["parts"]]
+        plant.events.append(stamp | {"is": "growing-listing", "prefix": prefix, "parts": parts})
+
+
+def latest_trail(node: Node, part: str) -> None:
+    stamp, body = node.call("POST", "trail", {"part": part}, 3)
+    if stamp["code"] == 200:
+        lines = [json.loads(line) for line in body.splitlines()]
+        last = {line["id"] for line in lines} - {parent for line in lines for parent in line["parents"]}
+        node.events.append(stamp | {"is": "trail", "part": part, "heads": sorted(last), "lines": len(lines)})
+
+
 def framed(fleet: Fleet, plant: Node, part: str) -> None:
     """Reads a part at one plant's frontier everywhere, and with it the part's row in a listing, if that is as new."""
     stamp, frontier = plant.frontier()
@@ -179,6 +195,7 @@ def auditor(fleet: Fleet, rng: random.Random) -> None:
     while not fleet.stopping.wait(0.15):
         node, plant = rng.choice(fleet.plants * 3 + fleet.tablets), rng.choice(fleet.plants)
         deep(node, rng.choice(SHOP[:12]))
+        latest_trail(node, rng.choice(SHARED))
         draw = rng.random()
         if draw < 0.3:
             paged(node, rng.choice(SHARED + SHOP))
@@ -186,6 +203,7 @@ def auditor(fleet: Fleet, rng: random.Random) -> None:
             exported(node, rng.choice(FOLLOWED + SHOP * 3))
         elif draw < 0.7:
             listed(plant)
+            listed_anew(plant, rng.choice([STAMPED, STRUCK]))
         elif draw < 0.85:
             framed(fleet, plant, rng.choice(SHOP))
             plant.get(rng.choice(["graph", "uses"]), part=rng.choice(SHOP))
@@ -193,16 +211,3 @@ def auditor(fleet: Fleet, rng: random.Random) -> None:
             misbehave(fleet, rng)
         boot, health = plant.boot, plant.call("GET", "/health", seconds=1)[0]["code"]
         plant.note_status(healthy_in=boot if health == 200 else None)
-
-
-def patient_caller(fleet: Fleet, rng: random.Random) -> None:
-    """Waits longer than any fault lasts, and than any wait that the manual allows."""
-    while not fleet.stopping.wait(0.2):
-        node, part = rng.choice(fleet.plants + fleet.tablets), rng.choice(SHOP)
-        paths = [f"{view}?part={part}" for view in ("reading", "trail", "export")] + [f"reading?part={part}&deep=true"]
-        path = rng.choice([*paths, "status", "frontier", "parts?prefix=SHOP", "sync"])
-        if path == "sync":
-            stamp = rng.choice(fleet.tablets).sync(rng.choice(fleet.plants), PATIENCE_S)
-        else:
-            stamp = node.call("GET", path, seconds=PATIENCE_S)[0]
-        fleet.events.append({it: stamp[it] for it in ("node", "t0", "t1", "code")} | {"is": "patient", "path": path})
