@@ -110,12 +110,19 @@ impl Place for Bucket {
         Ok(())
     }
 
+    /// SeaweedFS goes on past a folder that it lacks, if it is told to start after the folder's own name. So no such start is
+    /// given, and a key from elsewhere is not believed.
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
-        let (folder, after) = (self.path(folder), self.path(&format!("{folder}/{after}")));
+        let (folder, offset) = (self.path(folder), self.path(&format!("{folder}/{after}")));
         THREADS.block_on(async {
-            let (mut objects, mut names) = (self.client.list_with_offset(Some(&folder), &after), Vec::new());
+            let mut names = Vec::new();
+            let mut objects = match after {
+                "" => self.client.list(Some(&folder)),
+                _ => self.client.list_with_offset(Some(&folder), &offset),
+            };
             while let Some(object) = timeout(time_for(0), objects.next()).await? {
-                names.extend(object.map_err(of_listing)?.location.filename().map(str::to_owned));
+                let location = object.map_err(of_listing)?.location;
+                names.extend(location.filename().filter(|_| location.prefix_matches(&folder)).map(str::to_owned));
             }
             Ok(names)
         })

@@ -163,3 +163,16 @@ fn the_bytes_of_a_read_count_though_it_never_ends() {
     assert!(place.get("id").is_err() && place.arrived_bytes() == 0);
     assert!(place.get("a").is_err() && place.arrived_bytes() >= 3);
 }
+
+#[test]
+fn a_listing_has_only_the_names_in_its_folder() {
+    let object = |key| {
+        format!("<Contents><Key>{key}</Key><Size>1</Size><LastModified>2024-01-01T00:00:00Z</LastModified></Contents>")
+    };
+    let objects = ["some/eras/photos/3a/1", "some/eras/photos/3b/2", "some/other/3"].map(object).concat();
+    let server = Server::new(move |request| {
+        assert!(!request.path.contains("start-after"), "{}", request.path);
+        answer(200, "", &format!("<ListBucketResult>{objects}</ListBucketResult>"))
+    });
+    assert_eq!(bucket(&server).list("photos/3a", "").unwrap(), ["1"]);
+}

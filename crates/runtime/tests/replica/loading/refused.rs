@@ -107,7 +107,9 @@ fn nothing_is_flagged_where_the_part_or_the_failure_is_in_doubt() {
     ] {
         shop.options.part = part;
         assert_eq!(shop.adds_by_refusing(file), 0);
-        assert!(shop.try_load("a", file, Mode::Plain).unwrap_err().detail().ends_with("has not stopped: a:2"));
+        // The lines after the first are the options that the file needs.
+        let refusal = shop.try_load("a", file, Mode::Plain).unwrap_err();
+        assert!(refusal.detail().lines().next().unwrap().ends_with("has not stopped: a:2"), "{refusal}");
     }
 }
 
