@@ -29,6 +29,8 @@ struct Search {
     /// Those that have yet to be asked.
     places: VecDeque<Place>,
     failure: Option<Problem>,
+    /// The log called the photo archived before any place was asked.
+    was_archived: bool,
     then: Then,
 }
 
@@ -58,7 +60,8 @@ impl Exchange {
         if self.node.role != Role::Plant || !self.node.view.is_finalised() {
             return then(self, Ok(None));
         }
-        self.searches.waiting.push_back(Search { id, places: VecDeque::new(), failure: None, then: Box::new(then) });
+        let search = Search { id, places: VecDeque::new(), failure: None, was_archived: false, then: Box::new(then) };
+        self.searches.waiting.push_back(search);
         self.begin_searches();
     }
 
@@ -73,6 +76,7 @@ impl Exchange {
             search.places.extend(held.iter().copied().map(Place::Plant));
             search.places.extend(self.node.host.archive().map(|_| Place::Archive));
             search.places.extend(others.take(PLANTS_ASKED_MAX).map(Place::Plant));
+            search.was_archived = self.node.view.is_photo_archived(search.id);
             self.searches.under_way += 1;
             self.ask_next_place(search);
         }
@@ -88,6 +92,11 @@ impl Exchange {
             }
             Some(Place::Archive) => {
                 self.job(Class::Fetch, move |host| read(host, id), |it, found| it.on_place_answered(search, found));
+            }
+            // The photo may have reached the archives after they were asked, so the search begins again.
+            None if !search.was_archived && search.failure.is_none() && self.node.view.is_photo_archived(id) => {
+                self.searches.under_way -= 1;
+                self.searches.waiting.push_front(search);
             }
             None => {
                 let outcome = search.failure.or_else(|| self.why_it_may_exist(id)).map_or(Ok(None), Err);

@@ -254,11 +254,18 @@ async fn photo(State(api): State<Api>, Query(Photo { id }): Query<Photo>) -> Ans
     if let Some(bytes) = api.reads.read(move |runtime| Ok(runtime.replica().stored_photo(id)?)).await? {
         return Ok(typed("application/octet-stream", bytes));
     }
-    let (reply, found) = work::reply();
-    api.runtime.find_photo(id, reply);
-    let outcome = match found.await {
+    let find = || {
+        let (reply, found) = work::reply();
+        api.runtime.find_photo(id, reply);
+        found
+    };
+    let outcome = match find().await {
         Ok(Some(bytes)) => Ok(bytes),
-        Ok(None) => attempt().await,
+        Ok(None) => match attempt().await {
+            // The photo may have been archived during the search. Only a search that begins now can show it lost.
+            Err(why) if why.0.kind() == Code::ArchiveStalled => find().await.and_then(|found| found.ok_or(why)),
+            outcome => outcome,
+        },
         // An era may have the photo, and its block may be cached.
         Err(why) => attempt().await.map_err(|_| why),
     };
