@@ -504,6 +504,7 @@ PLANTED: dict[str, Plant] = (
         "lot spares the rest": lambda r: lot_holds(r)[0].update(having={"heat": "another"}),
         "a dry run writes nothing": lambda r: first(r, "dry") and r.trails[RECALLS][0].update(by="dry"),
         "an archive's export is whole": every("archived", bool, basis=None),
+        "an archive's export is whole: no plant has its basis": change("archived", is_read=False),
         "tables": lambda r: first(r, "table", lambda it: it["rows"])["rows"].pop(),
         "whole tables": lambda r: first(r, "whole-table", lambda it: it["rows"])["rows"].pop(),
         "recall since": lambda r: forget_voids(r, "since"),
@@ -514,6 +515,7 @@ PLANTED: dict[str, Plant] = (
 
 # Each of these spoils a whole record, which breaks its check only if two things happened to meet in that run.
 BY_CHANCE = {
+    "an archive's export is whole",  # The run must also have been long.
     *("backups", "turns", "turns: a late first try", "turns: a first try that left the queue"),
     *("recall stops releases", "recall applied", "recall ends", "recall since", "recall exports", "P3 deep reads"),
     *("struck stops releases", "struck stops releases: a plant's lift", "struck held"),
