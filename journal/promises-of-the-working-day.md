@@ -54,12 +54,19 @@ The machine's other cores were compiling, and its host took about a tenth of the
 | `shared` 1326001, `eras-shared` 1326002 | With sharing | 5 each | All 107 and 118 checks held. Mates judged up to 474 and 681 orders for one process. |
 | `backlog` 1326003 | With sharing, switched off | 5 | All 106 checks held, but the clients were too few, and no backlog was streamed. The round now counts its ticks. |
 | `photos-buckets` 1358001, with the mended search; `lost-side` 1358002; `eras-short` 1358003 | With the faster eras | starved | None ended in six minutes, at a load of 330. One `backup` took over 90 s, and three barriers missed their 25 s. In `lost-side` the lost plants had made no era, and the round now waits for one. |
+| `three` 1416004, `mixed` 1416003, as in CI, with [the stricter checks](one-recorded-check.md#what-a-second-reader-found) | With the new lanes, and photos fetched ahead, debug | 4 each | All 102 and 103 checks held. |
+| `sick` 1416002 | The same | 4 | The time limit stopped its last backups, which broke `commands` and `P8 recovers`. All else held. |
+| `eras-short` 1416001 | The same | 4 | **`errors have a cause` broke once, by a fault of the product.** See below. |
+
+In `eras-short` 1416001, a plant was asked for a photo just before that was archived. The plant found it nowhere, then saw its log call the photo archived, and answered 503 `archive-stalled`.
+Both archives had a sound copy. A plant now searches again if the photo was archived during its search. That mend has no test of its own, and no run has tried it.
 
 **No run showed a loss or a wrong answer, but much is unplayed.** No whole run has judged `writers`, `lost-side`, `eras-disaster`, a streamed backlog, or `photos-buckets` with the mended search.
 `hubs`, `peak`, `relays`, `flood`, `crowd`, `sick-sites`, `eras-sick` and `eras-rolling` have never been played. `rolling`, `disaster` and `hosts.py` were not played again after their mends, nor were the older themes with the new checks.
 
 On the record of `mixed` 1306003, 252 of 296 planted violations were caught, every story among them. That record lacked the calls for 39, and five need two things to meet in a run, which CI therefore passes over.
-Three right tellings broke their checks by what the run had left behind, and now clear that first.
+Three right tellings broke their checks by what the run had left behind, and now clear that first. With the later stories, 270 of 312 were caught on `mixed` 1323003. `eras-short` 1416001 caught 11 more, and was too short for
+`an archive's export is whole`, which has a second violation now.
 
 The harness's faults:
 
