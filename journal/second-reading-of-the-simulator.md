@@ -80,4 +80,16 @@ Seeds ran in the `dev` profile, at 1.4 to 8 s each.
 | 780 of `stamps` | `stamps` 810000490 as above, and 810000182, which was the operator's fault |
 | 2,295 from 810000000, plain and of every earlier theme, on two builds | Plain 810000004 as above. `eras` 810000023 took over 100 s, and passed when it was given longer. |
 
+The last sweeps were of builds with this round's work on photos, lanes and shared orders:
+
+| seeds | failures |
+| --- | --- |
+| 458 from 830000000 and 850000000, plain and of `photos` and `sick` | None |
+| 1,221 from 840000000, plain and of thirteen themes | The two below. `beats` 840000014 took over 100 s and was not judged. |
+
+Both are open, and neither is a loss or a wrong answer:
+
+- `photos` 840000033: a plant whose disk had been sound for 21 s, and which was level, still said that it could not save other nodes' history, and refused a feed. Such a lack lapses only a minute after its last try, unless that chain or stream is saved. Which download it was is not traced.
+- `photos` 840000110: a carrier kept a shift that every plant had. The plants awaited the shift's photos, whose last copies had been wiped, and so never called the shift safe.
+
 `eras` 8200090, which once failed `prompt`, is still not traced. No seed of these sweeps failed `prompt`.
