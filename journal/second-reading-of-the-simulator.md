@@ -66,9 +66,11 @@ Each fault was put behind an environment variable, so one build served them all.
 | `skipping-an-era-in-the-feed` | `feed` | 21 |
 | `forgetting-the-feeds-lives` | `feed` | 105 |
 | `dropping-on-a-rotten-copy`, with the new excuse | `eras` | 46 |
-| `trusting-any-old-cursor`, `dropping-on-a-word-alone` | Scripted tests only. Seeds missed both in 280 s of a starved machine. | |
+| `trusting-any-old-cursor` | `feed` | 3 |
+| `dropping-on-a-word-alone` | A scripted test only. Seeds missed it in 280 s of a starved machine. | |
 
-A trusted old cursor misleads only if the plant has lost what the cursor showed, and seeds seldom have that beneath a floor. The other four new patches name scripted tests, each of which failed with its fault.
+A trusted old cursor misleads only if the plant has lost what the cursor showed, and seeds seldom have that beneath a floor. So seeds missed that fault until the checker also demanded the refusal of another disk's cursor.
+That demand holds only beneath the floor. Its first form failed in plain seed 67, in a plant with no floor, which checks a cursor by its log's digest. The other four new patches name scripted tests, each of which failed with its fault.
 The test of `found` passed with its fault three times before it failed. A plant's hello and its list come within 2 ms of each other, unless the line is slow.
 
 ## Sweeps

@@ -20,6 +20,7 @@ pub(crate) struct Follower {
 struct Giver {
     plant: NodeId,
     losses: u32,
+    wipes: u32,
     life: u64,
     is_finalised: bool,
 }
@@ -33,7 +34,8 @@ impl Follower {
 impl Checker {
     fn giver(&self, world: &World, plant: NodeId) -> Giver {
         let is_finalised = world.replica(plant).store().snapshot().is_finalised();
-        Giver { plant, losses: self.losses(plant), life: world.life(plant), is_finalised }
+        let super::Machine { losses, wipes, .. } = self.machines[&plant];
+        Giver { plant, losses, wipes, life: world.life(plant), is_finalised }
     }
 
     fn bases_at(&self, world: &World, plant: NodeId) -> Result<BTreeMap<String, String>> {
@@ -75,6 +77,15 @@ impl Checker {
                 return None;
             }
         };
+        // Two logs can begin with the same bytes, which a plant can tell only above its floor.
+        let log_end = cursor.as_ref().and_then(|it| u64::from_str_radix(it.split('-').nth(1)?, 16).ok());
+        let floor = world.replica(plant).store().snapshot().floor_position().0;
+        let is_foreign = |then: Giver| match then.plant == plant {
+            true => then.wipes != now.wipes && now.wipes == now.losses,
+            false => self.machines[&then.plant].writer != self.machines[&plant].writer,
+        };
+        let is_wrong = then.is_some_and(is_foreign) && log_end.is_some_and(|end| (1..floor).contains(&end));
+        demand!("feed", !is_wrong, "{plant} accepts the cursor {cursor:?} of another disk");
         // Only a cursor amid a pass through the eras has over one such field.
         self.tally.add("feed: pages from an archive", (page.cursor.matches('_').count() > 1).into());
         self.tally.add("feed: cursors of an earlier life", then.is_some_and(|it| it.life != now.life).into());

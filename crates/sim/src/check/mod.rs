@@ -96,6 +96,8 @@ struct Machine {
     saved: Vec<Rc<Saved>>,
     /// How often its disk has been replaced.
     losses: u32,
+    /// How often that was with a disk that had no history.
+    wipes: u32,
     /// The start, and the count of its disk's operations, at the last look.
     seen: (u64, u64),
     started_ms: u64,
@@ -167,6 +169,7 @@ impl Checker {
             logged_from_ms: BTreeMap::new(),
             saved: Vec::new(),
             losses: 0,
+            wipes: 0,
             seen: (0, 0),
             started_ms: 0,
             ran_ms: 0,

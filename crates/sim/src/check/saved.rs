@@ -91,6 +91,7 @@ impl Checker {
         self.has_lost_a_founder |=
             self.machines[&node].role == Role::Plant && !self.reach.is_formed && !self.have_all_counted;
         let machine = self.machine(node);
+        machine.wipes += u32::from(kept.holdings.log.is_empty());
         (machine.holdings, machine.photo_files, machine.saved) = (kept.holdings, kept.photo_files, kept.saved);
         (machine.is_whole, machine.losses) = (kept.is_whole || machine.role == Role::Plant, machine.losses + 1);
         machine.knew_fleet_ms = None;
