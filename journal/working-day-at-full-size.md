@@ -84,6 +84,23 @@ Over the whole run those were 2.5 s and 71 s. The largest plant answered about 6
 - **Drops now cost each plant 0.3 to 0.4 of a core** once they reach the day's own log. That took the largest plant's last idle time. At one plant, keeping recent parts took 15% of the busy time and folding the catalogue 9%, and both expand the same shifts again.
 - **A plant that falls behind spends its cores on comparing.** One site fell over a minute behind. At one of its plants, 37% of the busy time went in looking up the tips that peers' comparisons showed, on the state machine's thread, and imports got under 5%.
 
+### A fleet that starts from copies
+
+We meant to play the day with half of its orders from a copy of the same preparation, with the buckets put back. Copies are rebuilt plants, which search the archives for eras with no certificate before they serve.
+**After five minutes, 30 of the 40 were still searching,** and we stopped the run. The servers had sent 114 GB for archives of 2 GB. This build lacked `15605178`, which spares that search a fetch of each object.
+A waiting plant also spent half of its busy time listing every enrolment, of which there were 6,000, for its own declarations. So a prepared folder does not yet save time on the working day.
+
+### A short day with a power loss, to check answers
+
+So we prepared afresh, with `--parts 200000 --tablets 900 --duration-s 180 --order-rate 2000 --disk-budget 512MiB` and no sharing. The largest plant lost power at 89 s. Its generator was back in a few seconds, and the plant took 19.5 s more to be ready.
+
+- **[The run](reports/short-day-with-a-power-loss.txt) was only partly checked, and nothing that was checked was wrong.** Eighteen of the 40 plants read back their trails, readings and photos, and every tablet's readings matched its plant's.
+  The other 22 were still reading after four minutes, when we stopped them. Those were the twenty at the four far sites, the largest and one more. The plants' hashes were not compared.
+- **The largest plant did not recover while the load lasted,** even at half of the orders. Catch-up took 172 s at the p99, and 8.5% of all orders and 2.7% of the holds were refused.
+  About 200 orders were still open 240 s after the end, so the run failed. We started every plant again to finish it and to read back.
+
+The third set took 107 core-hours. **So no working day of 40 plants has been read back whole, and the rough day has not been played.**
+
 ## What the runs changed
 
 - **A photo counts at two sites only where that is shown.** The report had taken two archives for two sites, though on one machine they are local folders that take a photo sooner than another site can.
