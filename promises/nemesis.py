@@ -91,7 +91,7 @@ class Nemesis:
                 shutil.rmtree(path, ignore_errors=True)
 
     def command(self, verb: str, node: Node, exit_: int, said: bytes, **more: object) -> None:
-        told = {"verb": verb, "node": node.name, "t": now(), "exit": exit_, "said": said[-400:].decode()}
+        told = {"verb": verb, "node": node.name, "t": now(), "exit": exit_, "said": said.decode()}
         self.fleet.events.append(told | more | {"is": "command"})
 
     def lose_disk(self, node: Node, restore: float = 0.6, stays_down: bool = False) -> None:
