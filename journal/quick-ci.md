@@ -19,3 +19,8 @@ With all of these, a run from a fresh clone took 492 s on 32 cores. The longest 
 `cargo nextest` would run the test programs side by side, but it is not the README's command, and installing it takes longer than it saves.
 
 **What failed.** On a machine with a load of 150, the stages at the lowest priority all but starved, and the releases had not been built after 25 minutes. CI needs the machine to itself.
+
+## Ports that two runs shared
+
+A case failed in CI because a plant did not start, and passed in 72 tries by itself. Three runs of cases and one test of the fleet drew their ports from one range, and a node's port was only probed, long before the node took it.
+We infer that another run took the port. Each port is now claimed by a name in the kernel, for as long as its process lives. A start that times out also says what the node last printed.

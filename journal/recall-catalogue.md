@@ -70,3 +70,27 @@ A hold on 19,999 of those parts, as one order, took 5.2 s from the command, with
   lanes that were never released, but in the reference shift every lane was.
 - A listing by status alone, right after a shift change that touched a million lanes, waits for about 100 s of folding.
 - A merge is not cut into steps, so a listing can wait for one. That wait grows with the number of parts.
+
+## Tables since a time, and the first listing
+
+At 51 million entries, a `table --since` with no rows replayed every part, and a restored plant folded every part for its first listing by status.
+[`first-listing.sh`](../experiments/recalls/first-listing.sh) times both, at a plant on two cores with 500,000 parts. Each figure is one run of a release build, on cores that a test suite also used.
+
+| | `78ecab24` | after |
+| --- | --- | --- |
+| An empty `table measurements --since` | 23 s | 45 ms |
+| The first listing by status after a restore | 84 s | 29 ms |
+| The same with no catalogue at all | 61 s | 65 s |
+| `backup` | 17 s | 16 s |
+| `restore`, which checks the whole history | 395 s | 407 s |
+
+Each of the first two rows is one change. A row now has the latest time of its part's entries, and a block the latest of its rows. A backup now copies the catalogue.
+
+| option | outcome |
+| --- | --- |
+| Note the latest time in the fold | Not built. A plant's folded lanes are thinned, and parts that are not yet folded would all be candidates. |
+| Terms for each run's day, month and year | Not built. They would serve archived parts too, but terms are already a fifth of a signer's work, and eras are behind. |
+| Note it in the skim | Built. It takes a second pass over a run's entries, and a new version of the catalogue, which an upgraded plant makes once in the background. |
+
+**What is left.** With a floor, `--since` still replays every archived part, since eras know no dates. A plant with no catalogue, as after an upgrade or a flood of imports, still folds every part once.
+That takes 1.2 µs an entry, and the skim alone takes several seconds. So the first listing could meet 1 s there only if imports folded, which would cost them several times their present time.

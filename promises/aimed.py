@@ -415,7 +415,7 @@ def retire_in_doubt(nemesis: Nemesis) -> None:
     done = cli("retire", "--data", at.data, *rest)
     time.sleep(2)
     told = {"named": rest, "exit": done.returncode, "counted": at.status().get("counted_plants", [])}
-    fleet.events.append(told | {"is": "retire-in-doubt", "node": at.name, "said": done.stderr[-400:].decode()})
+    fleet.events.append(told | {"is": "retire-in-doubt", "node": at.name, "said": done.stderr.decode()})
 
 
 def at_site(nemesis: Nemesis) -> tuple[list[Node], list[Node]]:

@@ -174,7 +174,7 @@ def has_settled(plant: Node) -> bool:
 
 def command(fleet: Fleet, verb: str, *only: Path) -> None:
     done = cli("archive", verb, *fleet.archive_options(*only), "--fleet", fleet.id)
-    said = (done.stdout + done.stderr)[-600:].decode()
+    said = (done.stdout + done.stderr).decode()
     fleet.events.append({"is": "archive-command", "verb": verb, "t": now(), "exit": done.returncode, "said": said})
 
 
@@ -192,10 +192,10 @@ def export(fleet: Fleet, place: Path, signer: Node, part: str) -> None:
     """Exports a part from one archive, replays that, and reads the part at a plant at the same basis."""
     stamp, file = {"node": place.name, "t0": now()}, fleet.root / f"archived-{sha(part.encode())[:12]}"
     made = cli("archive", "export", *fleet.archive_options(place), "--data", signer.data, "--output", file, part)
-    event: Json = stamp | {"is": "archived", "part": part, "basis": None, "said": made.stderr[-400:].decode()}
+    event: Json = stamp | {"is": "archived", "part": part, "basis": None, "said": made.stderr.decode()}
     if not made.returncode:
         done = cli("replay", file, "--fleet", fleet.id)
-        event |= {"basis": json.loads(done.stdout or "{}").get("basis"), "said": done.stderr[-400:].decode()}
+        event |= {"basis": json.loads(done.stdout or "{}").get("basis"), "said": done.stderr.decode()}
         fleet.events.append(event | {"is": "export", "exit": done.returncode, "sha": sha(done.stdout)})
         event["is_read"] = event["basis"] and fleet.plants[0].read(part, basis=event["basis"])["code"] == 200
     fleet.events.append(event)

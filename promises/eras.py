@@ -55,7 +55,7 @@ def garbled_writes(nemesis: Nemesis) -> None:
         "has_dropped": has_dropped,
         "exit": done.returncode,
     }
-    fleet.events.append(told | {"is": "read-back", "said": (done.stdout + done.stderr)[-600:].decode()})
+    fleet.events.append(told | {"is": "read-back", "said": (done.stdout + done.stderr).decode()})
 
 
 def note_archived(fleet: Fleet, signer: Node, parts: list[str], is_owed_at_once: bool) -> None:
@@ -71,7 +71,7 @@ def note_archived(fleet: Fleet, signer: Node, parts: list[str], is_owed_at_once:
                 break
             lines += [f"--line={manifest}" for manifest in named]
         basis = None if made.returncode else json.loads(cli("replay", file).stdout)["basis"]
-        told = {"part": part, "basis": basis, "is_owed_at_once": is_owed_at_once, "said": made.stderr[-400:].decode()}
+        told = {"part": part, "basis": basis, "is_owed_at_once": is_owed_at_once, "said": made.stderr.decode()}
         fleet.events.append(told | {"is": "in-archive", "t": now()})
 
 

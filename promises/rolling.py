@@ -26,7 +26,7 @@ def roll(nemesis: Nemesis) -> None:
 def try_to_finalise(nemesis: Nemesis, plant: Node) -> bool:
     fleet, began = nemesis.fleet, now()
     done = cli("schema", fleet.keys, 6, "--data", plant.data, "--despite-old-tablets")
-    told = {"exit": done.returncode, "said": done.stderr[-400:].decode(), "t0": began, "t1": now()}
+    told = {"exit": done.returncode, "said": done.stderr.decode(), "t0": began, "t1": now()}
     fleet.events.append(told | {"is": "finalising", "old": [it.name for it in fleet.plants if it.program != BINARY]})
     return not done.returncode
 

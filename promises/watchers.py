@@ -114,7 +114,7 @@ def exported(node: Node, part: str) -> None:
         done = cli("replay", file)
         event = stamp | {"is": "export", "part": part, "exit": done.returncode, "sha": sha(done.stdout)}
         reading = json.loads(done.stdout or "{}")
-        event |= {"basis": reading.get("basis"), "laws": reading.get("laws"), "said": done.stderr[-400:].decode()}
+        event |= {"basis": reading.get("basis"), "laws": reading.get("laws"), "said": done.stderr.decode()}
         node.events.append(event)
         if event["basis"]:
             node.read(part, basis=event["basis"], laws=event["laws"])
