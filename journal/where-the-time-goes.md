@@ -146,3 +146,22 @@ The collapse is gone, and the disk stays within its budget. A shift now shows ev
 Whoever ended the slowest shifts mostly had full cores: about 0.5 for urgent jobs, and 0.5 to 0.6 for late eras at a signer. So the next gains are cheaper orders on dropped parts, cheaper lists, and cheaper eras.
 
 On the machine that also compiled, timings were two to four times too long, and some fleets seemed to collapse. Low priority for the compilers did nothing, since the kernel grouped processes by their shells.
+
+## The later runs on one machine
+
+Each build took turns with `cb3e7c20` on 32 quiet cores, with the later build's generator and a new seed for each pair. Each cell has the three runs in order.
+
+| p99 | `cb3e7c20`, seeds 7201–3 | `25543236` | `cb3e7c20`, seeds 7301–3 | `a3b62611` |
+| --- | --- | --- | --- | --- |
+| Catch-up, s | 1.87, 1.54, 1.0 | 1.41, 1.44, 0.98 | 1.41, 1.31, 1.44 | 0.57, 0.61, 0.64 |
+| Saved, ms | 1,280, 920, 740 | 541, 475, 434 | 1,030, 705, 868 | 336, 369, 344 |
+| Receipts, ms | 17,300, 4,700, 460 | 254, 102, 96 | 1,410, 1,080, 1,250 | 80, 86, 100 |
+| Releases, ms | 22,500, 5,600, 560 | 328, 156, 152 | 1,700, 1,510, 1,670 | 113, 119, 131 |
+| Holds, ms | 967, 688, 393 | 242, 104, 113 | 1,380, 901, 516 | 72, 98, 102 |
+| Orders refused | 20,795, 8,690, 346 | 0, 0, 0 | 2,646, 1,844, 1,815 | 0, 0, 0 |
+| Peak memory, MiB | 1,950, 1,640, 1,330 | 998 to 1,021 | 1,270, 1,420, 1,530 | 697, 723, 745 |
+| Lag of eras, s | 115, 68, 58 | 20, 6, 6 | 56, 56, 58 | 2, 2, 4 |
+
+The first three runs of the left half lost time to their host, and `cb3e7c20`'s first ran out of time before its checks. Every other run read all of its answers back, and they were right.
+`25543236` added one writer of eras and sick plants. `a3b62611` added [cheaper eras](cheaper-eras.md), [cheaper dropped lanes](dropped-lanes.md) and photos that are fetched ahead, and those pages have what each gained by itself.
+Six plants now meet each target but the saving, whose floor is about 230 ms. [Forty plants do not](working-day-at-full-size.md), so this run is no evidence for them.
