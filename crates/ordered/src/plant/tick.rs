@@ -233,7 +233,9 @@ impl Batch<'_> {
         }
         let trial = self.warmed.iter().find_map(|it| it.trials.get(&order.id()));
         let agreed = self.warmed.iter().find_map(|it| it.agreed.get(&order.id()));
-        let opined = agreed.filter(|_| cold.is_none() && trial.is_none()).and_then(|it| self.bench.judge_as_agreed(it));
+        let opined = agreed.filter(|_| cold.is_none() && trial.is_none());
+        // If the index cannot show that the opinion stands, the plant judges the order itself, and meets that error if it lasts.
+        let opined = opined.and_then(|it| self.bench.judge_as_agreed(it).unwrap_or(None));
         let is_shared = opined.is_some();
         let judged = match (&cold, trial) {
             (None, None) => opined.map_or_else(|| self.bench.judge_after_recalls(waiting), |it| Ok(Judged::Now(it)))?,
@@ -404,8 +406,8 @@ impl Plant {
         let (mut agreed, mut recalls) = (BTreeMap::new(), None);
         for order in orders.clone() {
             match bench.agree(order, &mut recalls) {
-                Some(opinion) => _ = agreed.insert(order.id(), opinion),
-                None => drop(bench.prepare(order)),
+                Ok(Some(opinion)) => _ = agreed.insert(order.id(), opinion),
+                Ok(None) | Err(_) => drop(bench.prepare(order)),
             }
         }
         let warmed_parts =

@@ -67,45 +67,51 @@ impl Bench<'_> {
     }
 
     /// Holds the order's opinion, if it has one, against the index. That may be slow, so it is done while imports go on.
-    pub fn agree(&self, waiting: &WaitingOrder, recalls: &mut KnownRecalls) -> Option<Agreed> {
-        let (at_ms, bytes) = self.input.opinions.get(&waiting.id())?;
-        let (opinion, snapshot, terms) = (Opinion::from_cbor(bytes).ok()?, &self.moment.snapshot, self.terms());
+    pub fn agree(&self, waiting: &WaitingOrder, recalls: &mut KnownRecalls) -> Result<Option<Agreed>> {
+        let Some((at_ms, bytes)) = self.input.opinions.get(&waiting.id()) else { return Ok(None) };
+        let Ok(opinion) = Opinion::from_cbor(bytes) else { return Ok(None) };
+        let (snapshot, terms) = (&self.moment.snapshot, self.terms());
         for SeenLane { part, heads, entries } in &opinion.lanes {
             if part == RECALLS && recalls.as_ref().is_some_and(|known| (&known.0, &known.1) == (heads, entries)) {
                 continue;
             }
-            let places = snapshot.lane_if_exactly(part, heads.positions(), *entries).ok()??;
+            let Some(places) = snapshot.lane_if_exactly(part, heads.positions(), *entries)? else { return Ok(None) };
             if places.iter().any(|place| self.moment.unsettled.of(place.position).is_some()) {
-                return None;
+                return Ok(None);
             }
             if part == RECALLS {
                 *recalls = Some((heads.clone(), *entries));
             }
         }
-        Some(Agreed {
-            judgement: Mutex::new(Some(opinion.judgement(waiting, terms, Time::saturating_from_unix_ms(*at_ms))?)),
+        let has_seen_recalls = opinion.lanes.iter().any(|lane| lane.part == RECALLS && lane.entries > 0);
+        Ok(opinion.judgement(waiting, terms, Time::saturating_from_unix_ms(*at_ms)).map(|judgement| Agreed {
+            judgement: Mutex::new(Some(judgement)),
             terms,
-            has_seen_recalls: opinion.lanes.iter().any(|lane| lane.part == RECALLS && lane.entries > 0),
+            has_seen_recalls,
             position: snapshot.position(),
             appended: snapshot.appended(),
-        })
+        }))
     }
 
     /// For a tick. None if anything that the opinion rests on has changed, or if this plant knows what the mate may not.
-    pub fn judge_as_agreed(&self, agreed: &Agreed) -> Option<Judgement> {
-        let (judgement, replica, snapshot) =
-            (agreed.judgement.lock().take()?, self.moment.replica, &self.moment.snapshot);
-        let is_as_it_was = |part: &String| {
-            self.input.deferred.touching(part).is_empty()
-                && self.runs.iter().all(|run| run.part() != part)
-                && (agreed.position == snapshot.position()
-                    || snapshot.lane(part, agreed.position).is_ok_and(|since| since.is_empty()))
-        };
+    pub fn judge_as_agreed(&self, agreed: &Agreed) -> Result<Option<Judgement>> {
+        let Some(judgement) = agreed.judgement.lock().take() else { return Ok(None) };
+        let (replica, snapshot) = (self.moment.replica, &self.moment.snapshot);
         // A tablet's slow clock can bring a value under a recall, and only the plants that have met the tablet know of it.
         let knows_more =
             replica.may_be_revoking(snapshot) || (agreed.has_seen_recalls && replica.note(Lag::NOTE).is_some());
-        let stands = !knows_more && !agreed.appended.is_undone() && agreed.terms == self.terms();
-        (stands && judgement.read.iter().all(is_as_it_was)).then_some(judgement)
+        if knows_more || agreed.appended.is_undone() || agreed.terms != self.terms() {
+            return Ok(None);
+        }
+        for part in judgement.read.iter() {
+            let is_as_it_was = self.input.deferred.touching(part).is_empty()
+                && self.runs.iter().all(|run| run.part() != part)
+                && (agreed.position == snapshot.position() || snapshot.lane(part, agreed.position)?.is_empty());
+            if !is_as_it_was {
+                return Ok(None);
+            }
+        }
+        Ok(Some(judgement))
     }
 
     /// As [`Bench::write`]. If that fails, the order is sent back to be judged here.
