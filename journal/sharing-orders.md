@@ -50,9 +50,9 @@ In the last runs the plant's one core was nearly full: `twinlaw fleet --plants 8
 **So sharing moved processor time, but won nothing for a client in either setting.** These runs are short, and at full size the cost of loading lanes grows over minutes.
 Where plants have about equal loads, none asks. A simulator's test shows that, but the working day's six plants were not run with sharing.
 
-## Why it is off by default
+## Why it was removed
 
-No run has yet shown a full plant that is sound with sharing and not without. On one working day at full size, mates had under 0.3 of a core idle and judged only 756 orders, and the largest plant refused orders after 100 s. Sharing should be removed unless a later run shows a gain.
+No run has yet shown a full plant that is sound with sharing and not without. On one working day at full size, mates had under 0.3 of a core idle and judged only 756 orders, and the largest plant refused orders after 100 s. So the code is now [a patch](../experiments/sharing-orders), for the commit that removed it. It adds `serve --share-orders`, the simulator's theme and `largest.py --share`.
 It passed two recorded runs with `always`, under 62 faults in all, on a build from before its timers were changed. `when-loaded` and mates of the last release were not run under faults.
 
 ## Wrong guesses

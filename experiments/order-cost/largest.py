@@ -5,7 +5,7 @@
 
 DRIVER is a release build of cb3e7c20 with largest.patch. It makes the orders, and is three mates and a plant 12 ms away, whose
 hubs play a tape of the other plants' ticks. PROGRAM is the largest plant, alone on two cores. The first run fills PREPARED.
-With --share, PROGRAM is also two of the mates, and the largest plant shares its orders. A run needs nine cores or more, and is stopped before its checks. See journal/orders-with-less-waste.md.
+A run needs nine cores or more, and is stopped before its checks. See journal/orders-with-less-waste.md.
 """
 
 import argparse
@@ -18,7 +18,6 @@ import subprocess
 import tempfile
 import threading
 import time
-import urllib.request
 from pathlib import Path
 
 from rig import note_threads, percentiles, plant_pid
@@ -29,8 +28,6 @@ TAPE_START_S = 3
 WARM_S = 6
 # A plant is spared the role of hub for 30 s.
 TAPE_S = 30
-# The other mate has the lowest id of the three, and so becomes the hub, which must play the tape.
-HELPERS = [2, 3]
 
 
 def start(args: argparse.Namespace, data: Path, tape: str) -> subprocess.Popen[str]:
@@ -41,11 +38,7 @@ def start(args: argparse.Namespace, data: Path, tape: str) -> subprocess.Popen[s
     layout = ",".join(f"{site}:{rate / sum(rates)}" for site, rate in zip(SITES, rates, strict=True))
     settings = {"LINK": 1, "PINS": f"{largest};{rest}", "LEAD_MS": 1500, "SYNC_US": 700, "WAIT_MS": 26, "LARGE": 0}
     settings |= {"GO": data / "go", "LAYOUT": layout, "NO_CATALOGUE": 1, "TAPE": tape, "TAPE_S": TAPE_S}
-    environment = os.environ | {f"TW_{name}": str(it) for name, it in settings.items()}
-    sharing = data / "sharing"
-    sharing.write_text(f'#!/bin/sh\nexec "{args.program}" "$@" --share-orders {args.share}\n')
-    sharing.chmod(0o755)
-    environment |= {f"P{it}_BIN": str(sharing) for it in [0, *HELPERS]} if args.share else {"P0_BIN": args.program}
+    environment = os.environ | {f"TW_{name}": str(it) for name, it in settings.items()} | {"P0_BIN": args.program}
     shape = (
         f"--plants {len(SITES)} --sites {SITES[-1] + 1} --parts {args.parts} --tablets 0 --order-rate {sum(rates):.0f}"
     )
@@ -72,38 +65,21 @@ def put_off(tape: Path) -> None:
     tape.write_bytes(ticks)
 
 
-def counters(data: Path) -> collections.Counter[str]:
-    """The largest plant's metrics that are whole numbers."""
-    folder = data / "fleet/plant-00"
-    address, token = json.loads((folder / "node.json").read_text())["api"], (folder / "api-token").read_text().strip()
-    request = urllib.request.Request(f"http://{address}/metrics", headers={"authorization": f"Bearer {token}"})
-    lines = [line.split() for line in urllib.request.urlopen(request, timeout=20).read().decode().splitlines()]
-    return collections.Counter({it[0].removeprefix("twinlaw_"): int(it[1]) for it in lines if it[1].isdigit()})
-
-
-def spent_ms(pid: int) -> int:
-    return 10 * sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
-
-
 def measure(args: argparse.Namespace, data: Path, fleet: int) -> collections.Counter[str]:
     """The largest plant's microseconds, by the names of its threads."""
-    pid, mates = plant_pid(fleet, "0"), [plant_pid(fleet, str(it)) for it in HELPERS]
+    pid = plant_pid(fleet, "0")
     # A release that has no such command founds its fleet by itself.
     subprocess.run(
         [args.program, "found", "--force", "--data", data / "fleet/plant-00"], check=False, capture_output=True
     )
     time.sleep(int((data / "go").read_text()) / 1000 + WARM_S - time.time())
     before: dict[str, tuple[str, int]] = {}
-    counted, mates_ms = counters(data), sum(map(spent_ms, mates))
     note_threads(pid, before)
     after, end = dict(before), time.monotonic() + args.seconds
     with subprocess.Popen(args.beside, shell=True, env=os.environ | {"LARGEST": str(pid), "DRIVER": str(fleet)}):
         while (left_s := end - time.monotonic()) > 0:
             time.sleep(min(left_s, 0.5))
             note_threads(pid, after)
-        counted, mates_ms = counters(data) - counted, sum(map(spent_ms, mates)) - mates_ms
-    entries, shared = (counted[it] // args.seconds for it in ["entries", "shared_orders_total"])
-    print(f"a second: {entries} entries, {shared} shared orders, {mates_ms // len(mates) // args.seconds} ms at a mate")
     time.sleep(1.5)
     used: collections.Counter[str] = collections.Counter()
     for thread, (name, time_ns) in after.items():
@@ -118,7 +94,6 @@ def main() -> None:
     parser.add_argument("--factor", type=float, default=2.5, help="the multiple of the reference rate of orders")
     parser.add_argument("--parts", type=int, default=400_000)
     parser.add_argument("--seconds", type=int, default=12, choices=range(1, TAPE_S - WARM_S - 1), metavar="SECONDS")
-    parser.add_argument("--share", choices=["never", "when-loaded"], help="the option --share-orders of PROGRAM")
     parser.add_argument("--beside", default="true", help="a command to run meanwhile, with $LARGEST as the process id")
     args = parser.parse_args()
     tape = f"{args.prepared}.{args.factor:g}.tape"

@@ -33,8 +33,7 @@ pub fn cbor(input: &[u8]) -> Option<()> {
         Decree,
         Sighting,
         Missing,
-        Prefix,
-        twinlaw_runtime::Opinion
+        Prefix
     )
 }
 

@@ -65,7 +65,7 @@ pub use touch::{Lease, TOUCH_MS};
 pub use transfer::{write_spool, write_suffix};
 pub use tuning::{Timer, Tuning};
 pub use vouch::{Provenance, STANDING_NOTE, Standing};
-pub use wiring::{CALLERS_MS, Consultation, Exchange};
+pub use wiring::{CALLERS_MS, Exchange};
 
 use wiring::{Node, Part};
 

@@ -77,12 +77,6 @@ pub(crate) enum Message {
     Socket(String),
     /// The sender's pings have gone unanswered for a while, and it has heard nothing else from the receiver.
     Unheard,
-    Consult(crate::Consultation),
-    /// One for each order of that consultation, or none at all from a plant that has no time.
-    Opinions {
-        number: u64,
-        opinions: Vec<Option<Bytes>>,
-    },
     /// Means nothing. It opens a long link's windows before a shift needs them.
     Filler(Bytes),
     /// Asks a plant for its copies of these blocks of the archive.
@@ -289,8 +283,6 @@ cbor_enum!(Message, "a kind of message" {
     170 => Unfit(cause),
     230 => Socket(address),
     231 => Unheard,
-    232 => Consult(consultation),
-    233 => Opinions { number, opinions },
     26 => Filler(bytes),
     41 => Ask(ask),
     42 => Echo(echo),

@@ -348,10 +348,6 @@ pub enum Notice {
     Eras(PlantStart, Bytes),
     /// What a plant has [said](Exchange::say_read_back) of reading an era back.
     ReadBack(twinlaw_archive::EraId, Vec<twinlaw_history::Hash>),
-    /// A mate waits for [`Exchange::opine`].
-    Consulted(LinkId, crate::Consultation),
-    /// The answer to [`Exchange::consult`].
-    Opined { mate: LinkId, number: u64, opinions: Vec<Option<Bytes>> },
     /// A tablet's question waits for [`Exchange::ask_sureties`].
     SuretiesWanted,
     /// A plant has told this tablet that these would outlive any one site.

@@ -20,8 +20,7 @@ mod plant;
 mod recall;
 
 pub use core::{
-    Adoption, ArchiveStatus, Founded, OrderAnswer, PlantConfig, PlantCore, PlantStatus, RepeatHearing, ShareOrders,
-    fold_site_name,
+    Adoption, ArchiveStatus, Founded, OrderAnswer, PlantConfig, PlantCore, PlantStatus, RepeatHearing, fold_site_name,
 };
 pub use eras::{
     Archiving, DISK_BUDGET_BYTES, DISK_BUDGET_BYTES_MIN, DOUBT_NOTE, PlaceStatus, STAND_IN, first_lacked,
@@ -29,7 +28,7 @@ pub use eras::{
 };
 pub use order_lines::OrderLines;
 pub use plant::{
-    Answer, Authority, Copies, Decision, ORDER_BYTES_MAX, Opinion, OrderStream, Plant, SiteCount, TickInput,
-    TickOutput, Touch, WaitingOrder, Warmed,
+    Answer, Authority, Copies, Decision, ORDER_BYTES_MAX, OrderStream, Plant, SiteCount, TickInput, TickOutput, Touch,
+    WaitingOrder, Warmed,
 };
 pub use recall::{Blocking, DryRun, DryRunRest, DryRunShare, ListedRecall, Reached, StatusChange, Sweep, Swept};

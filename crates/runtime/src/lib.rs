@@ -25,9 +25,9 @@ pub use twinlaw_merge::{
 };
 pub use twinlaw_ordered::{
     Adoption, Answer, ArchiveStatus, Archiving, Authority, Blocking, Copies, DISK_BUDGET_BYTES, DISK_BUDGET_BYTES_MIN,
-    Decision, DryRun, DryRunRest, DryRunShare, Founded, ListedRecall, ORDER_BYTES_MAX, Opinion, OrderAnswer,
-    OrderLines, OrderStream, PlaceStatus, Plant, Reached, RepeatHearing, ShareOrders, SiteCount, StatusChange, Sweep,
-    Swept, TickInput, TickOutput, Touch, WaitingOrder, Warmed, fold_site_name,
+    Decision, DryRun, DryRunRest, DryRunShare, Founded, ListedRecall, ORDER_BYTES_MAX, OrderAnswer, OrderLines,
+    OrderStream, PlaceStatus, Plant, Reached, RepeatHearing, SiteCount, StatusChange, Sweep, Swept, TickInput,
+    TickOutput, Touch, WaitingOrder, Warmed, fold_site_name,
 };
 pub use twinlaw_replica::{
     Admission, At, BackedUp, ChangesPage, Code, Component, Count, Counts, Error, Excerpt, ExportRequest, Filter,

@@ -12,9 +12,7 @@ use twinlaw_archive::Archive;
 use twinlaw_history::Role;
 use twinlaw_node::{ApiSecurity, Settings, address};
 use twinlaw_runtime::folder::DataFolder;
-use twinlaw_runtime::{
-    Archiving, Config, DISK_BUDGET_BYTES, DISK_BUDGET_BYTES_MIN, ShareOrders, TABLET_BUDGET_BYTES_MIN,
-};
+use twinlaw_runtime::{Archiving, Config, DISK_BUDGET_BYTES, DISK_BUDGET_BYTES_MIN, TABLET_BUDGET_BYTES_MIN};
 
 /// Run a node, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
@@ -45,9 +43,6 @@ pub struct Serve {
     /// Take orders without first catching up. A last resort: with an old disk, the plant may miss its own orders
     #[arg(long)]
     start_alone: bool,
-    /// When a plant lets its site mates judge its orders: never, when-loaded, or always, which is for tests
-    #[arg(long, value_name = "WHEN", default_value = "never", value_parser = share_orders)]
-    share_orders: ShareOrders,
     /// A folder or s3://BUCKET/PREFIX that all plants share, to which old history moves. Give it once for each, and keep them at different sites
     #[arg(long = "archive", value_name = "PLACE")]
     archives: Vec<String>,
@@ -102,7 +97,7 @@ impl Serve {
             None if self.api_plain => ApiSecurity::Plain,
             None => ApiSecurity::SelfSigned,
         };
-        let Serve { data, api, listen, advertise, peers, keepers, site, start_alone, share_orders, .. } = self;
+        let Serve { data, api, listen, advertise, peers, keepers, site, start_alone, .. } = self;
         if DataFolder::open(&data).and_then(|folder| folder.identity()).is_ok_and(|own| own.role() == Role::Plant) {
             #[cfg(target_os = "linux")]
             crate::allocator::keep_freed_pages_longer();
@@ -118,17 +113,8 @@ impl Serve {
         let archive = (!places.is_empty()).then(|| Archive::new(places));
         let (disk_budget_bytes, budget_bytes) = (self.disk_budget, self.disk_budget.unwrap_or(DISK_BUDGET_BYTES));
         let archiving = Archiving { budget_bytes, copies_min: self.min_archives.get(), ..Archiving::default() };
-        let runtime = Config {
-            peers,
-            keepers,
-            site,
-            start_alone,
-            share_orders,
-            advertise,
-            archiving,
-            disk_budget_bytes,
-            ..Config::default()
-        };
+        let runtime =
+            Config { peers, keepers, site, start_alone, advertise, archiving, disk_budget_bytes, ..Config::default() };
         let served =
             twinlaw_node::serve(Settings { data, api, api_security, listen, archive, drain: self.drain, runtime });
         if !log.finish() {
@@ -147,15 +133,6 @@ fn budget(text: &str) -> Result<u64, String> {
             DISK_BUDGET_BYTES_MIN >> 20,
             TABLET_BUDGET_BYTES_MIN >> 20
         )),
-    }
-}
-
-fn share_orders(text: &str) -> Result<ShareOrders, &'static str> {
-    match text {
-        "never" => Ok(ShareOrders::Never),
-        "when-loaded" => Ok(ShareOrders::WhenLoaded),
-        "always" => Ok(ShareOrders::Always),
-        _ => Err("give never, when-loaded or always"),
     }
 }
 

@@ -100,10 +100,6 @@ impl Spread {
         &self.sites
     }
 
-    pub fn is_large(&self, now_ms: u64) -> bool {
-        self.spared.is_large(now_ms)
-    }
-
     pub fn holders(&self) -> &Holders {
         &self.holders
     }

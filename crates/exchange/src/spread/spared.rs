@@ -35,17 +35,11 @@ pub(crate) struct Spared {
     other_entries: u64,
     since_ms: u64,
     busy_until_ms: u64,
-    large_until_ms: u64,
 }
 
 impl Spared {
     pub fn on_tick(&mut self, is_own: bool, entries: u64) {
         *if is_own { &mut self.own_entries } else { &mut self.other_entries } += entries;
-    }
-
-    /// Whether it is busy for the number of its own orders.
-    pub fn is_large(&self, now_ms: u64) -> bool {
-        now_ms < self.large_until_ms
     }
 
     pub fn is_busy(&mut self, company: Company, now_ms: u64) -> bool {
@@ -54,9 +48,6 @@ impl Spared {
             // Someone must do the work, so at most half of a site is spared for being slow. But a slow hub holds up all.
             let may_be_spared = !company.is_pressed && (company.is_hub || 2 * company.busy_mates < company.mates);
             let is_slow = company.is_slower && (may_be_spared || now_ms < self.busy_until_ms);
-            if is_large && self.own_entries >= ENTRIES_MIN {
-                self.large_until_ms = now_ms + LINGER_MS;
-            }
             if is_slow || (is_large && self.own_entries >= ENTRIES_MIN) {
                 self.busy_until_ms = now_ms + LINGER_MS;
             }

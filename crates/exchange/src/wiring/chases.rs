@@ -15,7 +15,7 @@ impl Exchange {
     pub(super) fn chase_ticks(&mut self) {
         let (now_ms, tuning) = (self.node.now_ms(), self.node.tuning());
         let has_time =
-            !self.is_pressed() && !self.intake.inbox().is_behind() && self.load_percent() <= LOAD_PERCENT_MAX;
+            !self.is_pressed() && !self.intake.inbox().is_behind() && self.loads.percent() <= LOAD_PERCENT_MAX;
         let Some(touch) = self.touch.as_mut().filter(|touch| has_time && touch.may_chase(now_ms)) else { return };
         let chased = Vec::from_iter(self.downloads.chased_links());
         let patience_ms = self.spread.tree_late_ms(&self.node) + 2 * self.intake.commit_ms();

@@ -119,10 +119,6 @@ impl Exchange {
                 link.silence.is_indirect = link.ends.addresses.as_ref().is_none_or(|[_, seen]| *seen != theirs)
             }
             Message::Unheard if link.mesh => self.on_unheard(id),
-            Message::Consult(asked) if link.mesh => self.node.notify(crate::Notice::Consulted(id, asked)),
-            Message::Opinions { number, opinions } if link.mesh => {
-                self.node.notify(crate::Notice::Opined { mate: id, number, opinions })
-            }
             Message::Probe(hash) if both_whole => self.on_history_hash(id, hash, false),
             Message::Compare { opening, spans } if both_whole => self.on_compare(id, opening, spans)?,
             Message::Keep(parcel) if link.mesh => self.on_keep(id, parcel),
@@ -178,8 +174,6 @@ impl Exchange {
             }
             Message::Probe(_)
             | Message::Unheard
-            | Message::Consult(_)
-            | Message::Opinions { .. }
             | Message::RollCall(_)
             | Message::Presence { .. }
             | Message::Census { .. }

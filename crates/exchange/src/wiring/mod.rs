@@ -12,7 +12,6 @@ mod builds;
 mod census;
 mod chases;
 mod cold;
-mod consulting;
 mod enclosed;
 mod fallback;
 mod fates;
@@ -42,7 +41,6 @@ mod transfers;
 mod waking;
 mod watches;
 
-pub use consulting::Consultation;
 pub use fleet::CALLERS_MS;
 pub(crate) use jobs::Part;
 pub(crate) use node::Node;

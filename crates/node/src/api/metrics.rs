@@ -53,8 +53,6 @@ impl Metrics {
         let refused_at_ms = status.exchange.refusals.iter().map(|refusal| refusal.last_at_ms);
         let refused = ConstCounter::new(status.exchange.refusals_total);
         registry.register("history_refusals", "Refusals of history, by this node and of it", refused);
-        let shared = ConstCounter::new(status.shared_orders);
-        registry.register("shared_orders", "Orders that a site mate has judged for this plant", shared);
         for (name, help, value) in [
             ("ready", "1 once the node has caught up and answers", u64::from(status.ready)),
             ("entries", "Entries held", status.entries),

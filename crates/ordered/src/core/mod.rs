@@ -22,7 +22,6 @@ pub use eras::ArchiveStatus;
 pub use founding::Founded;
 pub use keepers::fold_site_name;
 pub use plant::OrderAnswer;
-pub use queue::ShareOrders;
 pub use releases::RepeatHearing;
 pub use status::PlantStatus;
 
@@ -40,7 +39,6 @@ pub struct PlantConfig {
     pub site: Option<String>,
     /// Take orders at once, without hearing from the keepers.
     pub start_alone: bool,
-    pub share_orders: ShareOrders,
     pub tuning: exchange::Tuning,
     /// Only a plant that has an [archive](twinlaw_replica::Options::archive) goes by it.
     pub archiving: Archiving,

@@ -4,8 +4,8 @@ use super::PlantCore;
 use super::blocked::Blocked;
 use super::keepers::{Declaration, Keepers};
 use super::queue::{
-    Easing, Gathering, Joins, LARGE_ORDER_BYTES, Next, ORDERS_MAX, Pressure, QUEUED_BYTES_MAX, Queue, Sharing,
-    Submitted, preload,
+    Easing, Gathering, Joins, LARGE_ORDER_BYTES, Next, ORDERS_MAX, Pressure, QUEUED_BYTES_MAX, Queue, Submitted,
+    preload,
 };
 use super::releases::Releases;
 use super::retiring::Retirements;
@@ -65,7 +65,6 @@ pub(super) struct Scheduler {
     pub keepers: Keepers,
     pub start: Start,
     pub queue: Queue,
-    pub sharing: Sharing,
     pub joins: Joins,
     pressure: Pressure,
     easing: Easing,
@@ -103,15 +102,10 @@ impl Scheduler {
     }
 
     pub fn wake_ms(&self) -> Option<u64> {
-        [self.wake_ms, self.keepers.wake_ms(), self.joins.wake_ms(), self.releases.wake_ms(), self.sharing.wake_ms()]
+        [self.wake_ms, self.keepers.wake_ms(), self.joins.wake_ms(), self.releases.wake_ms()]
             .into_iter()
             .flatten()
             .min()
-    }
-
-    /// Whether it has no time for other plants' orders.
-    pub fn is_pressed(&self) -> bool {
-        self.pressure.is_rising()
     }
 
     pub fn unanswered(&self) -> usize {
@@ -173,7 +167,6 @@ impl PlantCore {
         match (is_held_up || plant.is_adopting || plant.gathering.is_loading(), is_gathering) {
             _ if plant.queue.warms_all(self.now.steady_ms) => 0,
             (true, _) => TICK_ORDERS_MAX,
-            _ if plant.sharing.wake_ms().is_some() => TICK_ORDERS_MAX,
             (false, true) => TICK_WORTHY_ORDERS.saturating_sub(plant.queue.moving() + 1),
             (false, false) => 0,
         }
@@ -194,8 +187,6 @@ impl PlantCore {
             }
             Notice::Eras(plant, word) => self.on_word_of_eras(plant, &word),
             Notice::ReadBack(era, places) => self.on_read_back(era, places),
-            Notice::Consulted(asker, consultation) => self.on_consulted(asker, consultation),
-            Notice::Opined { mate, number, opinions } => self.on_opinions(mate, number, opinions),
             Notice::SuretiesWanted => self.ask_sureties(),
             Notice::Assured(_) => {}
             Notice::CannotKeep(keeper) => plant.keepers.cannot_keep(keeper),
@@ -220,13 +211,12 @@ impl PlantCore {
         self.advance_keepers();
         self.stop_if_revoked();
         if !self.replica.is_ready() {
-            return self.advance_sharing();
+            return;
         }
         self.look_for_revoked_entries();
         self.sweep_for_recalls();
         self.plant.queue.drop_abandoned(now_ms);
         self.resume_releases();
-        self.advance_sharing();
         self.warm_queue();
         self.load_for_streams();
         self.sift_joins();
@@ -273,10 +263,6 @@ impl PlantCore {
                 Next::Tick => {}
             }
         }
-        let awaits_opinions = plant.gathering.due_ms().is_some_and(|due_ms| plant.sharing.holds_up(due_ms));
-        if wanted && awaits_opinions && plant.queue.moving() < TICK_WORTHY_ORDERS {
-            return;
-        }
         match self.keepers_to_declare(has_orders) {
             None if !wanted => self.plant.wake_ms = self.plant.blocked.due_ms(),
             keepers => self.start_tick(witness_due, keepers),
@@ -314,14 +300,12 @@ impl PlantCore {
             (submitted.order.came_ms, submitted.must_ask_again) = (self.now.steady_ms, false);
         }
         plant.pressure.observe(plant.queue.asked(), orders.len(), self.now.steady_ms);
-        let opinions = orders.iter_mut().filter_map(|it| Some((it.order.id(), it.opinion.take()?))).collect();
         let given = Given { orders, unsettled: self.exchange.unsettled(), keepers, has_witnesses, due_ms };
         let mut input = TickInput {
             orders: given.orders.iter().map(|it| it.order.for_tick(it.warmed.is_some())).collect(),
             unsettled: given.unsettled.clone(),
             deferred: self.exchange.deferred_by_part(),
             warmed: given.warmed(),
-            opinions,
             touch: given.orders.iter().any(|it| it.order.releases()).then(|| self.touch_for_tick()).flatten(),
             possible: self.copies_in_reach(given.orders.iter().map(|it| &it.order)),
             joins,
@@ -388,7 +372,6 @@ impl PlantCore {
         if self.plant.witnessing == 0 {
             self.exchange.witnesses_sealed();
         }
-        self.plant.sharing.shared_orders += output.as_ref().map_or(0, |output| output.shared_orders);
         let tip = output.as_ref().ok().and_then(|output| Some(output.tick.as_ref()?.tip));
         let answers = match output {
             Ok(output) => output.answers,

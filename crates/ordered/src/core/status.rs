@@ -14,7 +14,6 @@ pub struct PlantStatus {
     pub keepers: Vec<String>,
     pub site: Option<String>,
     pub orders_waiting: usize,
-    pub shared_orders: u64,
     /// How many bytes the log has gained since the plant became ready, and in how many milliseconds.
     pub grown: Option<(u64, u64)>,
 }
@@ -33,7 +32,6 @@ impl PlantCore {
             keepers: keepers.into_iter().flatten().map(|id| self.plant_name(*id)).collect(),
             site: self.site_name(),
             orders_waiting: self.plant.unanswered(),
-            shared_orders: self.shared_orders(),
             grown: self.ready_at.map(since),
         }
     }

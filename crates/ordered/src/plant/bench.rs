@@ -3,7 +3,6 @@
 //! A tick works on its own clones of the cached states, which cost a few reference counts. So it holds no lane's lock
 //! for long, readers never see an order that is not yet durable, and a tick that fails leaves nothing behind.
 
-mod opinions;
 mod recalled;
 mod stamped;
 mod stated;
@@ -11,7 +10,6 @@ mod struck;
 mod trial;
 mod unsighted;
 
-pub(super) use opinions::Agreed;
 pub(super) use trial::Trial;
 
 use super::culprit::Grounds;
@@ -59,7 +57,7 @@ pub(super) struct Bench<'a> {
     previous: Option<Tip>,
     /// The lanes in which the hold that is being judged builds on nothing, for want of the archive.
     unsighted: BTreeSet<String>,
-    /// The lanes that have got such a hold, or the runs of a trial or an opinion. No later order of this tick reads them.
+    /// The lanes that have got such a hold, or a trial's runs. No later order of this tick reads them.
     closed: BTreeSet<String>,
     provisional: Option<stated::Provisional>,
     /// The lanes that its judgements have read, counted again for each step.

@@ -55,7 +55,7 @@ impl Unsettled {
     }
 
     /// The caller's index for the range that has this position.
-    pub fn of(&self, position: LogPosition) -> Option<usize> {
+    fn of(&self, position: LogPosition) -> Option<usize> {
         let (range, given) = self.0.get(self.0.partition_point(|(range, _)| range.end <= position))?;
         range.contains(&position).then_some(*given)
     }

@@ -6,7 +6,6 @@ mod copies;
 mod culprit;
 mod folded;
 mod half_moves;
-mod opinion;
 mod order;
 mod overlay;
 mod pieces;
@@ -22,13 +21,11 @@ mod undone;
 pub(crate) mod voids;
 
 pub use copies::{Copies, SiteCount};
-pub use opinion::Opinion;
 pub use order::{Answer, Authority, Decision, ORDER_BYTES_MAX, WaitingOrder};
 pub use overlay::Plant;
 pub use stream::OrderStream;
 pub use tick::{TickInput, TickOutput, Touch, Warmed};
 
 pub(crate) use folded::FoldedLane;
-pub(crate) use opinion::{OPINION_BYTES_MAX, SHARED_ORDER_BYTES_MAX};
 pub(crate) use order::Authorities;
 pub(crate) use revocation::Revoking;

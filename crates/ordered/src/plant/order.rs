@@ -44,8 +44,6 @@ pub struct WaitingOrder {
     pub(super) order: Arc<Order>,
     pub(super) token_name: Arc<str>,
     size_bytes: usize,
-    /// As its client sent it, if a mate may be asked about it.
-    pub(crate) json: Option<bytes::Bytes>,
     is_hold: bool,
     /// Of the parts that it names, and of any others on which it [takes a turn](WaitingOrder::take_turns_on), ascending.
     part_hashes: Arc<[u64]>,
@@ -87,8 +85,7 @@ impl WaitingOrder {
         }
         let order = Order::parse(json)?;
         super::stamps::check_signatures(&order)?;
-        let kept = (json.len() <= super::SHARED_ORDER_BYTES_MAX).then(|| bytes::Bytes::copy_from_slice(json));
-        Ok(WaitingOrder { is_own: false, json: kept, ..WaitingOrder::new(order, token_name, json.len()) })
+        Ok(WaitingOrder { is_own: false, ..WaitingOrder::new(order, token_name, json.len()) })
     }
 
     pub(super) fn new(order: Order, token_name: &str, size_bytes: usize) -> WaitingOrder {
@@ -98,7 +95,6 @@ impl WaitingOrder {
             order,
             token_name,
             size_bytes,
-            json: None,
             is_hold,
             part_hashes,
             client: None,

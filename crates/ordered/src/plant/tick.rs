@@ -1,7 +1,7 @@
 //! One tick, from waiting orders to a committed pack.
 
 use super::Copies;
-use super::bench::{Agreed, Bench, Handles, Judged, Trial};
+use super::bench::{Bench, Handles, Judged, Trial};
 use super::budget::is_cold;
 use super::order::key_reused;
 use super::{Answer, Authorities, Decision, WaitingOrder};
@@ -42,8 +42,6 @@ pub struct TickInput {
     pub now_ms: i64,
     /// From [`Plant::warm`]. Any other lane that the tick reads is loaded while imports wait.
     pub warmed: Vec<Arc<Warmed>>,
-    /// Mates' encoded [opinions](crate::Opinion), each with the time that it was asked for. Only [`Plant::preload`] reads them.
-    pub opinions: BTreeMap<OrderId, (i64, bytes::Bytes)>,
 }
 
 /// What says whether a tick may judge releases.
@@ -64,8 +62,6 @@ pub struct Warmed {
     too_large: Vec<(OrderId, Error)>,
     /// Of the other orders that take long to judge.
     trials: BTreeMap<OrderId, Trial>,
-    /// For the orders whose lanes need not be loaded.
-    agreed: BTreeMap<OrderId, Agreed>,
     /// Those of the input's `joins` that have too many heads.
     pub joins: Vec<String>,
 }
@@ -89,8 +85,6 @@ pub struct TickOutput {
     pub answers: Vec<Answer>,
     /// The hashes of the parts on which an undecided order keeps its turn.
     pub put_off: BTreeSet<u64>,
-    /// How many orders were decided by a mate's opinion.
-    pub shared_orders: u64,
 }
 
 /// An order's answer before the tick has a seal.
@@ -118,7 +112,6 @@ struct Batch<'a> {
     written: BTreeMap<KeyId, (twinlaw_laws::Answer, Vec<Arc<Run>>)>,
     plans: BTreeMap<PlanId, Item>,
     size_bytes: usize,
-    shared_orders: u64,
     /// The seal before this tick.
     previous: Option<Tip>,
 }
@@ -232,13 +225,8 @@ impl Batch<'_> {
             return Ok(Pending::Final(Answer::Later));
         }
         let trial = self.warmed.iter().find_map(|it| it.trials.get(&order.id()));
-        let agreed = self.warmed.iter().find_map(|it| it.agreed.get(&order.id()));
-        let opined = agreed.filter(|_| cold.is_none() && trial.is_none());
-        // If the index cannot show that the opinion stands, the plant judges the order itself, and meets that error if it lasts.
-        let opined = opined.and_then(|it| self.bench.judge_as_agreed(it).unwrap_or(None));
-        let is_shared = opined.is_some();
         let judged = match (&cold, trial) {
-            (None, None) => opined.map_or_else(|| self.bench.judge_after_recalls(waiting), |it| Ok(Judged::Now(it)))?,
+            (None, None) => self.bench.judge_after_recalls(waiting)?,
             (None, Some(trial)) => self.bench.judge_by(trial, waiting)?,
             (Some(cold), _) => self.bench.judge_unsighted(waiting)?.ok_or_else(|| cold.clone())?,
         };
@@ -259,7 +247,6 @@ impl Batch<'_> {
             }
         }
         let (answer, runs) = match (judged, cold) {
-            (Judged::Now(it), None) if is_shared => (it.answer.clone(), self.bench.write_as_agreed(order, it)?),
             (Judged::Now(it), None) => (it.answer.clone(), self.bench.write(order, it)?),
             (Judged::Now(it), Some(_)) => {
                 (it.answer.clone(), self.bench.write_unsighted(nonce_after(self.previous), order, it)?)
@@ -268,7 +255,6 @@ impl Batch<'_> {
             (Judged::Waits { .. }, _) => unreachable!("it has had its answer"),
         };
         self.bench.settle_provisional();
-        self.shared_orders += u64::from(is_shared);
         let sizes = runs.iter().map(|run| run.bytes().len()).chain(plans.iter().map(|(_, bytes)| bytes.len()));
         self.size_bytes += sizes.sum::<usize>();
         self.plans.extend(plans.into_iter().map(|(id, bytes)| (id, Item::Plan(bytes.into()))));
@@ -329,10 +315,9 @@ impl Plant {
             written: BTreeMap::new(),
             plans: BTreeMap::new(),
             size_bytes: 0,
-            shared_orders: 0,
         };
         let pending: Vec<_> = input.orders.iter().map(|order| batch.answer(order)).collect();
-        let Batch { mut bench, plans, put_off, shared_orders, .. } = batch;
+        let Batch { mut bench, plans, put_off, .. } = batch;
         let merged: BTreeSet<_> = bench.runs.iter().map(|run| run.part().to_owned()).collect();
         for part in joins.into_iter().filter(|part| !merged.contains(*part)) {
             // A lane that cannot be read must not stop the tick.
@@ -364,7 +349,7 @@ impl Plant {
             }
             Pending::Final(answer) => answer,
         });
-        Ok((TickOutput { answers: answers.collect(), tick, put_off, shared_orders }, appended))
+        Ok((TickOutput { answers: answers.collect(), tick, put_off }, appended))
     }
 
     /// Loads and folds what a tick will read, by a trial run, while imports and other ticks go on. An order that fails
@@ -392,7 +377,6 @@ impl Plant {
             handles: bench.finish().1,
             too_large,
             trials,
-            agreed: BTreeMap::new(),
             joins,
         }
     }
@@ -403,19 +387,12 @@ impl Plant {
         let warmed = input.warmed.iter().map(|warmed| &warmed.handles).filter(|it| it.len() <= HANDED_LANES_MAX);
         let mut bench = Bench::new(self, input, snapshot.clone(), warmed.clone().flat_map(Handles::clone).collect());
         let orders = Vec::from_iter(orders.filter(|order| bench.require_few_pages(order).is_ok())).into_iter();
-        let (mut agreed, mut recalls) = (BTreeMap::new(), None);
-        for order in orders.clone() {
-            match bench.agree(order, &mut recalls) {
-                Ok(Some(opinion)) => _ = agreed.insert(order.id(), opinion),
-                Ok(None) | Err(_) => drop(bench.prepare(order)),
-            }
-        }
+        orders.clone().for_each(|order| drop(bench.prepare(order)));
         let warmed_parts =
             input.orders.iter().filter(|it| !it.is_unwarmed && it.part_hashes().len() <= HANDED_LANES_MAX);
         let parts = warmed_parts.flat_map(|it| it.order.parts()).chain(input.joins.iter().map(String::as_str));
         drop(bench.preload(BTreeSet::from_iter(parts).into_iter()));
-        let unused_keys = unused_keys(&snapshot, &bench, orders);
-        Warmed { unused_keys, agreed, handles: bench.finish().1, ..Warmed::default() }
+        Warmed { unused_keys: unused_keys(&snapshot, &bench, orders), handles: bench.finish().1, ..Warmed::default() }
     }
 }
 
@@ -445,8 +422,8 @@ fn hand_over(runs: &[Arc<Run>], handles: &Handles, tick: &Range<LogPosition>, ap
     let mut by_part = BTreeMap::<_, Vec<_>>::new();
     runs.iter().for_each(|run| by_part.entry(run.part()).or_default().push(run.clone()));
     for (part, runs) in by_part.into_iter().take(HANDED_LANES_MAX) {
-        // A lane that is busy, or that only a mate has opened, loads them when it is next used.
-        if let Some(mut lane) = handles.get(part).and_then(|lane| lane.try_lock()) {
+        // A lane that is busy loads them when it is next used.
+        if let Some(mut lane) = handles[part].try_lock() {
             lane.keep_own(tick, appended, runs);
         }
     }

@@ -33,7 +33,6 @@ pub struct Config {
     pub site: Option<String>,
     /// Take orders at once, without hearing from the keepers.
     pub start_alone: bool,
-    pub share_orders: crate::ShareOrders,
     /// Where other plants can reach this one.
     pub advertise: Option<String>,
     pub tuning: exchange::Tuning,
@@ -86,7 +85,6 @@ impl Core {
             keepers,
             site,
             start_alone,
-            share_orders,
             advertise,
             tuning,
             archiving,
@@ -111,7 +109,7 @@ impl Core {
             );
         }
         let plant = Shared::new(&replica).expect("a replica is a plant's or a tablet's");
-        let config = PlantConfig { keepers, site, start_alone, share_orders, tuning, archiving };
+        let config = PlantConfig { keepers, site, start_alone, tuning, archiving };
         Core::Plant(PlantCore::new(plant, exchange, config, seed, now).into())
     }
 

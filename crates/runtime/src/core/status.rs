@@ -59,9 +59,6 @@ pub struct Status {
     pub site: Option<String>,
     /// Orders that have no answer yet.
     pub orders_waiting: usize,
-    /// Orders that a mate has judged for this plant since its start. Only the metrics show it.
-    #[serde(skip)]
-    pub shared_orders: u64,
     pub forks: Vec<Fork>,
     /// Photos that entries cite and that a plant has yet to fetch, up to 10,000. One that keeps photos apart leaves out
     /// those that another plant in reach holds.
@@ -158,7 +155,6 @@ impl Core {
             keepers: plant.keepers,
             site: plant.site,
             orders_waiting: plant.orders_waiting,
-            shared_orders: plant.shared_orders,
             forks: Vec::new(),
             photos_missing: exchange.photos_missing(if is_plant { 10_000 } else { 0 }),
             photos_unarchived: replica.store().photos().count(),

@@ -116,13 +116,7 @@ impl Run {
             self.progress += 1;
             self.look_at_all();
         }
-        self.count_shared_orders();
         self.end();
-    }
-
-    fn count_shared_orders(&mut self) {
-        let shared = self.plants.iter().map(|plant| self.world.shared_orders(*plant) as usize).sum();
-        self.check.tally.add("orders that a mate judged, since their plants' last starts", shared);
     }
 
     fn trace_statuses(&mut self) {

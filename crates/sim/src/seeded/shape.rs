@@ -59,16 +59,13 @@ impl Shape {
         let themed =
             faults::ACTIONS.iter().chain(faults::LOSSES).filter(|it| theme.is_some_and(|theme| theme.has(it.0)));
         themed.for_each(|action| deck.extend(std::iter::repeat_n(*action, among(rng, &[4, 8, 16]))));
-        let has_eras = matches!(theme, Some(Theme::Eras | Theme::Photos))
-            || (matches!(theme, Some(Theme::Stamps | Theme::Sharing)) && rng.bool());
+        let has_eras =
+            matches!(theme, Some(Theme::Eras | Theme::Photos)) || (theme == Some(Theme::Stamps) && rng.bool());
         for action in super::eras::FAULTS.iter().filter(|_| has_eras) {
             deck.extend(std::iter::repeat_n(*action, among(rng, &[0, 0, 3, 8])));
         }
         for action in super::sick::FAULTS.iter().filter(|_| theme == Some(Theme::Sick)) {
             deck.extend(std::iter::repeat_n(*action, among(rng, &[2, 4, 12])));
-        }
-        for action in super::sick::FAULTS.iter().filter(|_| theme == Some(Theme::Sharing)) {
-            deck.extend(std::iter::repeat_n(*action, among(rng, &[0, 1, 2])));
         }
         let has_budgets = theme == Some(Theme::Budgets) || (theme == Some(Theme::Photos) && rng.bool());
         for action in super::budgets::WORK.iter().filter(|_| has_budgets) {
@@ -179,7 +176,7 @@ impl Run {
     fn draw_sites(&mut self) {
         let is_large = self.plants.len() > 5;
         self.check.tally.add("seeds with over five plants", is_large.into());
-        if (is_large || self.shape.has_budgets || self.shape.theme == Some(Theme::Sharing)) == self.one_in(6) {
+        if (is_large || self.shape.has_budgets) == self.one_in(6) {
             return;
         }
         self.check.tally.add("seeds with sites", 1);
@@ -203,9 +200,6 @@ impl Run {
         if self.one_in(8) {
             self.world.config(node).tuning = draw_timers(&mut self.rng);
             tracing::info!("{node} has {:?}", self.world.config(node).tuning);
-        }
-        if self.shape.theme == Some(Theme::Sharing) && !self.one_in(8) {
-            self.world.config(node).share_orders = twinlaw_runtime::ShareOrders::Always;
         }
         let (options, rng) = (self.world.options(node), &mut self.rng);
         options.cache_bytes = among(rng, &[0, 20_000, options.cache_bytes, options.cache_bytes]);

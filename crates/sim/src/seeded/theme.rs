@@ -27,8 +27,6 @@ pub enum Theme {
     Beats,
     /// Hung disks, slow lines, plants that hear nothing, and plants that hand over and stop.
     Sick,
-    /// Plants that share all their orders with their mates, while any may be sick, split off or wiped. Half have tiny eras.
-    Sharing,
     /// Plants that join, return, or are retired, revoked, replaced or wiped, over slow links. Its only work is holds and releases.
     Members,
 }
@@ -56,7 +54,6 @@ impl Theme {
             Theme::Eras | Theme::Stamps => &["wipe", "restore", "partition", "power loss in a job"],
             Theme::Photos => &["wipe", "restore", "partition", "site cut off", "site destroyed", "power loss in a job"],
             Theme::Budgets => &["site cut off", "full disk", "failing writes", "power loss in a job"],
-            Theme::Sharing => &["wipe", "restore", "partition", "pause"],
             Theme::Beats => &["one-way cut", "dropped connections", "pause"],
             Theme::Leaving => &["a node leaves", "lost cause", "lost lane"],
             Theme::Sick | Theme::Members => &[],

@@ -219,11 +219,6 @@ impl World {
         self.nodes[plant.0].running.as_mut()?.core.exchange().unfit()
     }
 
-    /// How many of a running plant's orders its mates have judged since its start.
-    pub fn shared_orders(&self, plant: NodeId) -> u64 {
-        self.nodes[plant.0].running.as_ref().map_or(0, |running| running.core.as_plant().shared_orders())
-    }
-
     /// Whether an operator's first `found` has yet to be answered.
     pub(crate) fn is_being_founded(&self) -> bool {
         self.nodes.iter().any(|node| node.founds)

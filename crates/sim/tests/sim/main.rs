@@ -35,7 +35,6 @@ mod regressions;
 mod resting;
 mod scripted;
 mod seeds;
-mod sharing;
 mod shelves;
 mod showing;
 mod sick_plants;

@@ -129,16 +129,6 @@ fn the_first_seeds_with_sick_plants_keep_every_promise() {
 }
 
 #[test]
-fn the_first_seeds_with_shared_orders_keep_every_promise() {
-    let mut tally = Tally::default();
-    for seed in 0..20 {
-        println!("seed {seed}");
-        tally.merge(&twinlaw_sim::run(seed, Some(twinlaw_sim::Theme::Sharing)).tally);
-    }
-    assert!(tally.count("orders that a mate judged, since their plants' last starts") > 0);
-}
-
-#[test]
 fn the_first_seeds_with_changing_members_meet_every_hold() {
     let mut tally = Tally::default();
     for seed in 0..80 {

@@ -88,7 +88,7 @@ fn longest_release_ms(harm: fn(&mut World, NodeId, NodeId)) -> u64 {
     for sick in 0..6 {
         let (mut world, plants) = fleet();
         plants.iter().filter(|it| **it != plants[sick]).for_each(|other| harm(&mut world, plants[sick], *other));
-        let (end_ms, mut open) = (world.now_ms() + 3_000, Vec::new());
+        let (end_ms, mut open) = (world.now_ms() + 5_000, Vec::new());
         while world.now_ms() < end_ms || !open.is_empty() {
             let (now_ms, turn) = (world.now_ms(), (world.now_ms() / 7) as usize);
             if now_ms < end_ms {

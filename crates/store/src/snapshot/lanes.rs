@@ -124,19 +124,6 @@ impl Snapshot {
         Ok(runs)
     }
 
-    /// As [`Snapshot::lane`] from the start, if the index alone shows that the lane is the one that has these `heads` and so
-    /// many `entries`. A lane that has the heads has all their ancestors, so the count leaves room for nothing else.
-    pub fn lane_if_exactly(&self, part: &str, heads: &[Position], entries: u64) -> Result<Option<Vec<RunPlace>>> {
-        let is_compared = |height| heads.iter().any(|head| head.height == height);
-        let runs = self.list_lane(part, LogPosition(0), is_compared, |place, print| (place, print))?;
-        let ends_a_run = |head: &Position| {
-            let id = self.keys().print(&head.id.0);
-            runs.iter().rev().any(|(place, print)| place.last_height == head.height && *print == Some(id))
-        };
-        let count: u64 = runs.iter().map(|(place, _)| u64::from(place.entries)).sum();
-        Ok((count == entries && heads.iter().all(ends_a_run)).then(|| runs.iter().map(|(place, _)| *place).collect()))
-    }
-
     /// As [`Snapshot::lane`] from the start, less the first runs as far as the index alone shows that a holder of
     /// `theirs` (ascending) has them. An entry has an ancestor at every lower height. So while the lane has one entry at each
     /// height, whoever holds one holds all below it.

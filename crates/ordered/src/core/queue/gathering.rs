@@ -34,16 +34,6 @@ impl Gathering {
         }
     }
 
-    /// The next tick starts within `wait_ms`, and its lanes are loaded at once.
-    pub fn load_now(&mut self, now_ms: u64, wait_ms: u64) {
-        let due_ms = self.due_ms.map_or(now_ms + wait_ms, |due_ms| due_ms.min(now_ms + wait_ms));
-        (self.due_ms, self.ahead_ms) = (Some(due_ms), (now_ms < due_ms).then_some(now_ms));
-    }
-
-    pub fn due_ms(&self) -> Option<u64> {
-        self.due_ms
-    }
-
     /// Lets the next tick start as soon as it can.
     pub fn cut_short(&mut self, now_ms: u64) {
         (self.due_ms, self.ahead_ms) = (Some(now_ms), None);
@@ -81,11 +71,7 @@ impl Gathering {
 impl PlantCore {
     pub(in crate::core) fn load_ahead(&mut self) {
         let queue = &self.plant.queue;
-        let unwarmed = queue
-            .due
-            .iter()
-            .map(|ticket| &queue.entries[ticket].submitted)
-            .filter(|it| it.warmed.is_none() && it.opinion.is_none());
+        let unwarmed = queue.due.iter().map(|ticket| &queue.entries[ticket].submitted).filter(|it| it.warmed.is_none());
         let orders = unwarmed.map(|submitted| submitted.order.for_tick(false)).collect();
         let (trial, clock) = (self.trial(orders, Vec::new()), self.clock.clone());
         self.plant.gathering.is_loading = true;

@@ -6,13 +6,12 @@
 //!
 //! An order that a tick cannot decide yet is *parked*. It stays first in its parts' lines until something wakes it.
 //!
-//! The orders of [streams](streams) go last. A loaded plant first [shares](sharing) the others with its mates.
+//! The orders of [streams](streams) go last.
 
 mod easing;
 mod gathering;
 mod joins;
 mod pressure;
-mod sharing;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -22,8 +21,6 @@ pub(super) use easing::Easing;
 pub(super) use gathering::{Gathering, Next};
 pub(super) use joins::Joins;
 pub(super) use pressure::Pressure;
-pub use sharing::ShareOrders;
-pub(super) use sharing::Sharing;
 pub(super) use streams::telling_its_stream;
 pub(super) use warming::preload;
 
@@ -57,8 +54,6 @@ pub(super) struct Submitted {
     /// None for an order that the plant made itself.
     pub reply: Option<Reply<OrderAnswer>>,
     pub warmed: Option<Arc<Warmed>>,
-    /// A mate's, with the time that it was asked for. It serves for one tick.
-    pub opinion: Option<(i64, bytes::Bytes)>,
     pub waited: bool,
     /// Its receipt is that of an earlier tick.
     pub is_repeat: bool,
@@ -85,11 +80,10 @@ impl Submitted {
         }
     }
 
-    fn first_stage(&self, warms_all: bool, is_sharing: bool) -> Stage {
+    fn first_stage(&self, warms_all: bool) -> Stage {
         match self.warmed {
             None if self.is_large() || warms_all => Stage::Cold,
             None if self.goes_last => Stage::Unloaded,
-            None if is_sharing && self.order.json.is_some() => Stage::Unshared,
             _ => Stage::Ready,
         }
     }
@@ -108,9 +102,6 @@ impl Submitted {
 enum Stage {
     /// It goes last, and a job is to load its lanes as far as a tick would.
     Unloaded,
-    /// It waits for the next round of sharing, and then for its mate.
-    Unshared,
-    Consulting,
     Cold,
     Warming,
     Ready,
@@ -134,10 +125,6 @@ impl Entry {
     /// A large order is warm only at the front. Behind another, it could take up the room that the other needs.
     fn settle(&mut self) {
         self.is_stuck &= self.behind > 0;
-        // The order before it would outdate any opinion.
-        if self.stage == Stage::Unshared && self.behind > 0 {
-            self.stage = Stage::Ready;
-        }
         if self.stage == Stage::Ready && self.behind > 0 && self.submitted.is_large() {
             (self.stage, self.submitted.warmed) = (Stage::Cold, None);
         }
@@ -167,9 +154,6 @@ pub(super) struct Queue {
     /// Until then loading is slow, so it is done side by side and not by the tick.
     all_cold_until_ms: u64,
     warming_jobs: usize,
-    is_sharing: bool,
-    unshared: BTreeSet<Ticket>,
-    consulting: BTreeSet<Ticket>,
 }
 
 impl Queue {
@@ -177,9 +161,9 @@ impl Queue {
         self.entries.len()
     }
 
-    /// How many orders are neither held up nor being shared.
+    /// How many orders are not held up.
     pub fn moving(&self) -> usize {
-        self.entries.len() - self.held_up.len() - self.unshared.len() - self.consulting.len()
+        self.entries.len() - self.held_up.len()
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -212,7 +196,7 @@ impl Queue {
 
     pub fn submit(&mut self, order: WaitingOrder, reply: Option<Reply<OrderAnswer>>, now_ms: u64) {
         let submitted = self.number(order, reply, now_ms);
-        let stage = submitted.first_stage(self.warms_all(now_ms), self.is_sharing);
+        let stage = submitted.first_stage(self.warms_all(now_ms));
         self.insert(submitted, stage);
     }
 
@@ -224,7 +208,6 @@ impl Queue {
             order: order.came_at(now_ms),
             reply,
             warmed: None,
-            opinion: None,
             waited: false,
             since_ms: now_ms,
             is_repeat: false,
@@ -248,7 +231,7 @@ impl Queue {
 
     /// Gives the order, unless it has been dropped meanwhile.
     pub fn wake(&mut self, ticket: Ticket, now_ms: u64) -> Option<&mut Submitted> {
-        let stage = self.entries.get(&ticket)?.submitted.first_stage(self.warms_all(now_ms), self.is_sharing);
+        let stage = self.entries.get(&ticket)?.submitted.first_stage(self.warms_all(now_ms));
         self.change(ticket, |entry| entry.stage = stage);
         self.entries.get_mut(&ticket).map(|entry| &mut entry.submitted)
     }
@@ -346,8 +329,6 @@ impl Queue {
         }
         match entry.stage {
             Stage::Unloaded => return mark(&mut self.streamed.unloaded),
-            Stage::Unshared => return mark(&mut self.unshared),
-            Stage::Consulting => return mark(&mut self.consulting),
             Stage::Cold if goes_last && !is_large => return mark(&mut self.streamed.cold),
             Stage::Cold if order.is_hold() && !is_large => return mark(&mut self.cold_holds),
             Stage::Cold if entry.behind == 0 || !is_large => return mark(&mut self.cold[usize::from(is_large)]),
