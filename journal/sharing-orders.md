@@ -52,7 +52,7 @@ Where plants have about equal loads, none asks. A simulator's test shows that, b
 
 ## Why it was removed
 
-No run has yet shown a full plant that is sound with sharing and not without. On one working day at full size, mates had under 0.3 of a core idle and judged only 756 orders, and the largest plant refused orders after 100 s. So the code is now [a patch](../experiments/sharing-orders), for the commit that removed it. It adds `serve --share-orders`, the simulator's theme and `largest.py --share`.
+No run has yet shown a full plant that is sound with sharing and not without. On one working day at full size, mates had under 0.3 of a core idle and judged only 756 orders, and the largest plant refused orders after 100 s. So the code is now [a patch](../experiments/sharing-orders), for the commit that removed it. It adds `serve --share-orders`, the simulator's theme and `largest.py --share`. A second patch there has the two themes of the recorded check.
 It passed two recorded runs with `always`, under 62 faults in all, on a build from before its timers were changed. `when-loaded` and mates of the last release were not run under faults.
 
 ## Wrong guesses

@@ -71,7 +71,6 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_eras.drops,
     check_eras.searches,
     check_orders.receipts,
-    check_orders.sharing,
     check_orders.turns,
     check_orders.recalls,
     check_orders.sinces,

@@ -13,7 +13,6 @@ from record import Json
 from sharing import for_each_part
 
 BUSY_RECEIPTS = 150  # Of a long lane's receipts only a sample is judged, and each accepted release.
-SHARED_MIN = 100
 UNKNOWN = "unknown"
 
 
@@ -129,14 +128,6 @@ def judge_receipts(judge: Judge, lane: Lane) -> None:
 def receipts(judge: Judge) -> None:
     ordered = [part for part, lane in judge.lanes.items() if lane.kinds["receipt"]]
     for_each_part(judge, ordered, lambda part: judge_receipts(judge, judge.lanes[part]))
-
-
-def sharing(judge: Judge) -> None:
-    """An order that a mate has judged is still its own plant's, so every other check applies to it."""
-    if judge.record.theme["shares"]:
-        most = max((it["orders"] for it in judge.record.of("shared")), default=0)
-        judge.demand("orders are shared", most >= SHARED_MIN, f"mates judged at most {most} orders for any plant")
-        judge.notes["the most orders that mates judged for one process"] += most
 
 
 def queued_since(judge: Judge, order: Json, receipt: Json, abandoned: list[Json]) -> float:

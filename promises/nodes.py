@@ -100,8 +100,6 @@ class Node:
             command += [word for name in rng.sample(others, rng.randint(1, 3)) for word in ("--keeper", name)]
         if self.fleet.archives and self.role == "plant":
             command += ["--disk-budget", "32MiB", *self.fleet.archive_options()]
-        if self.fleet.theme.shares and self.role == "plant":
-            command += ["--share-orders", "always"]
         if self.fleet.theme.drain_s and self.role == "plant":
             command += ["--drain", f"{self.fleet.theme.drain_s}s"]
         if self.fleet.theme.budgets and self.role == "tablet":

@@ -377,7 +377,6 @@ PLANTED: dict[str, Plant] = (
         "a load names its file": lambda r: a_kept_file(r)["fields"].update(file_name="another"),
         "a load names its file: other bytes": lambda r: a_kept_file(r)["fields"].update(file_sha256="0"),
         "a load names its file: it is not kept": lambda r: a_kept_file(r).pop("attachment"),
-        "orders are shared": every("shared", bool, orders=0),
         "keys: decided again": decide_a_key_again,
         "verdicts: expect": pass_a_change,
         "P2 one hash: a reading's": change("read", lambda it: it["code"] == 200, hash="0"),

@@ -23,7 +23,6 @@ class Theme:
     budgets: bool = False  # Tablets let go of history, to stay within 4 MiB.
     lots: bool = False  # Lots are made and recalled.
     begins_old: bool = False  # The last release makes the fleet, and each node runs that until a round upgrades it.
-    shares: bool = False  # Each plant lets its mates judge its orders, also where that gains nothing.
     storms_harm_archives: bool = True
     drain_s: int = 0  # Each plant's --drain, if it has one.
     crowd: int = 0  # So many more tablets only write single patches, and shifts in a storm.
@@ -162,8 +161,6 @@ THEMES = {
     "lost-side": WITH_SOUND_ARCHIVES(plants=(6,), once=("lose_a_side", "age")),
     "rolling": Theme(begins_old=True, plants=(5,), plant_losses=(0, 1), once=("roll", "roll", "finalise")),
     "eras-rolling": WITH_ERAS(begins_old=True, plants=(5,), plant_losses=(0, 1), once=("roll", "roll", "finalise")),
-    "shared": Theme(shares=True, lots=True, aimed={"lost_cause": 0.3, "restores_across_a_split": 0.3}),
-    "eras-shared": WITH_ERAS(shares=True, lots=True, plants=(4,), once=("age", "dead_archives")),
     "disaster": Theme(plants=(2, 3, 4), once=("lose_every_plant",)),
     "eras-disaster": WITH_SOUND_ARCHIVES(plants=(4,), once=("lose_every_plant", "age")),
 }

@@ -2,7 +2,6 @@
 
 import json
 import random
-import re
 import threading
 
 from nodes import Fleet, Node, cli, now, sha
@@ -161,14 +160,6 @@ def verifier(fleet: Fleet, rng: random.Random) -> None:
         stamp, answer = rng.choice(fleet.plants * 2 + fleet.tablets).call("POST", "verify", b"", 20)
         if stamp["code"] == 200:
             fleet.events.append(stamp | {"is": "verified", "verify": json.loads(answer)})
-
-
-def sharing(fleet: Fleet, rng: random.Random) -> None:
-    """Notes how many orders mates have judged, since a run in which they judged none would prove nothing."""
-    while not fleet.stopping.wait(0.5):
-        stamp, metrics = rng.choice(fleet.plants).call("GET", "/metrics", seconds=2)
-        if counted := re.search(rb"^twinlaw_shared_orders_total (\d+)", metrics, re.MULTILINE):
-            fleet.events.append(stamp | {"is": "shared", "orders": int(counted[1])})
 
 
 def misbehave(fleet: Fleet, rng: random.Random) -> None:
