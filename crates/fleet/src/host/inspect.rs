@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -16,8 +17,10 @@ use crate::workload::inspection::Length;
 use crate::workload::orders::KEY_PREFIX;
 use crate::workload::{Node, Part};
 
-/// Parts being read back from one plant at once.
-const READS_IN_FLIGHT_MAX: usize = 4;
+/// Parts being read back from one plant at once. A dropped part costs round trips to an archive, and a plant overlaps
+/// dozens of those.
+const READS_IN_FLIGHT_MAX: usize = 64;
+const PROGRESS_PERIOD: Duration = Duration::from_secs(15);
 
 /// The fields of a trail's line that are checked. Text is borrowed where it has no escapes.
 #[derive(Deserialize)]
@@ -149,16 +152,22 @@ pub async fn inspect_tablets(share: &Arc<Share>) -> Result<()> {
 
 async fn inspect_plant(share: &Arc<Share>, plant: u32, touched: &[Part]) -> Result<()> {
     let (api, count, slices) = (share.api(Node::Plant(plant)), share.plan.slice_count(), share.plan.slices(plant));
-    for tablet in (0..share.plan.shape.tablets).filter(|&tablet| share.workload.final_home(tablet) == plant) {
-        read_worklist(share, &api, tablet).await?;
-    }
+    let tablets = (0..share.plan.shape.tablets).filter(|&tablet| share.workload.final_home(tablet) == plant);
+    let lists = stream::iter(Vec::from_iter(tablets)).map(|tablet| read_worklist(share, &api, tablet));
+    lists.buffer_unordered(READS_IN_FLIGHT_MAX).try_collect::<()>().await?;
     let mut readings: BTreeMap<u32, Tally> = slices.iter().map(|&slice| (slice, Tally::default())).collect();
     let (mut writers, mut last_orders) = (BTreeMap::<Node, Tally>::new(), BTreeMap::<String, Tally>::new());
     let parts: Vec<Part> = touched.iter().copied().filter(|part| slices.contains(&part.slice(count))).collect();
+    let (total, mut done, mut said_at) = (parts.len(), 0, Instant::now());
     let mut parts =
         stream::iter(parts).map(|part| inspect_part(share, &api, part)).buffer_unordered(READS_IN_FLIGHT_MAX);
     let mut photos = 0;
     while let Some((part, reading, trail)) = parts.try_next().await? {
+        done += 1;
+        if said_at.elapsed() > PROGRESS_PERIOD {
+            share.say(format_args!("{} has read back {done} of its {total} parts", api.node));
+            said_at = Instant::now();
+        }
         photos += trail.photos.len() as u64;
         *readings.entry(part.slice(count)).or_default() += reading;
         trail.writers.into_iter().for_each(|(writer, tally)| *writers.entry(writer).or_default() += tally);
