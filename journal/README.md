@@ -218,6 +218,7 @@ For a first look, read these in order:
 - [Photos, format 3 and shared drops, checked from outside](promises-of-photos.md)
 - [One recorded check](one-recorded-check.md)
 - [Streams, sick plants, stamps, eras and upgrades, checked from outside](promises-of-the-working-day.md)
+- [The last fault runs](the-last-fault-runs.md)
 - [Why the promises end where they do](limits-of-the-promises.md)
 - [Files that are loaded again after a wipe](reloads.md)
 - [Loads that a wiped tablet has forgotten](forgotten-loads.md)

@@ -121,10 +121,12 @@ A model that had not written the fold read it, and found it weaker than `faults/
 | A write that hung passed. | The patient caller also writes patches and holds, and reads the feed. The courier waits as long. |
 | CI flipped no bit, and had no fleet of three. | It plays `three`. |
 
-These are still weaker:
+Five more places were weaker. They were looked at again before [the last runs](the-last-fault-runs.md).
 
-- Only the patient callers' calls must be answered in a minute. In `faults/` every call had to be. The other clients hang up after a few seconds, which is a fault that `faults/` lacked.
-- A page of the feed binds later reads only by the one change of it that is recorded.
-- A right telling must pass only its own check, and not all.
-- In CI, `BY_CHANCE` violations may go uncaught. Their checks `backups` and `recall stops releases` have stories too. `turns` and the struck values have none, and `faults/` had no such checks.
-- A cursor that is taken after a leap is not held to [the newer rule](../spec/api.md) that the plant has all that the cursor showed.
+| weaker | now |
+| --- | --- |
+| Only the patient callers' calls had to be answered in a minute. In `faults/` every call had to be. | Of the reads whose callers give up, half keep their links, and must be answered in a minute. The other half still hang up, which is a fault that `faults/` lacked. **Writes are still awaited only by the patient callers,** since the checks of turns and losses go by when a writer hung up. |
+| A page of the feed bound later reads only by one of its changes. | It binds them by each change of a followed part. |
+| `turns` and the struck values had only violations that need a coincidence, which CI passes over. | Each of the four checks has a story. |
+| A cursor that was taken after a leap was not held to [the rule](../spec/api.md) that the plant has all that the cursor showed. | It is, with a story. |
+| A right telling must pass only its own check, and not all. | **Still so.** A story adds parts that the run's last listings and counts lack, and judging over a hundred stories by every check would take longer than CI's runs. |

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import check_aged
 import check_current
+import check_dated
 import check_end
 import check_equals
 import check_eras
@@ -66,6 +67,7 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_streams.turns,
     check_stamps.stamps,
     check_sick.sick_plants,
+    check_sick.paused_keepers,
     check_sick.stops,
     check_eras.writers,
     check_eras.drops,
@@ -78,6 +80,7 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_struck.holds,
     check_current.exports,
     check_current.repeated_releases,
+    check_dated.exports,
     check_lots.releases,
     check_lots.holds,
     check_lots.dry_runs,

@@ -305,6 +305,23 @@ def of_restores(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
             timeline.append(Moment(fault["t"], (*restored, fault["lost_life"] + 1), 0, fault, ("copy", n)))
 
 
+def of_cursors(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
+    """spec/api.md: a wiped plant that takes an old cursor has all that its feed had shown up to that cursor."""
+    record = judge.record
+    for call in (it for it in record.of("old-cursor") if it["node"].startswith("plant")):
+        node, loss = call["node"], judge.losses.began_with(call["node"], call["life"])
+        if not loss or loss["fault"] != "wipe":
+            continue
+        listings = (it["t1"] for it in record.of("stale") + record.of("feed-begun") if it["node"] == node)
+        since = max((time for time in listings if time < call["t1"]), default=0)
+        pages = (it for it in record.of("changes") if it["node"] == node and it["life"] < call["life"])
+        last = {it["part"]: it["basis"] for page in pages if since < page["t1"] for it in page["changes"]}
+        for part, basis in last.items():
+            entries = judge.lanes[part].under(heads(basis))
+            judge.demand("feed", entries is not None, f"{place(call)} took a cursor that showed a lost entry of {part}")
+            timelines[part].append(Moment(call["t1"], ("feed", node, call["life"]), entries or 0, call))
+
+
 def binding(judge: Judge, call: Json) -> list[Promise]:
     node, life = call["node"], call["life"]
     promises: list[Promise] = [("P1 durable", node, life), ("P3 whole ticks", node, life), ("backups", node, life)]
@@ -319,7 +336,13 @@ def binding(judge: Judge, call: Json) -> list[Promise]:
         promises.append(("failures stop releases", node, life))
     if call["is"] != "order" or is_release(call):  # A hold never waits for a search.
         promises.append(("P1 archived", "plant"))
-    return [*promises, ("P8 caught up", node, life), ("P8 caught up", "plant"), ("P8 own orders", node)]
+    return [
+        *promises,
+        ("feed", node, life),
+        ("P8 caught up", node, life),
+        ("P8 caught up", "plant"),
+        ("P8 own orders", node),
+    ]
 
 
 def took_from_a_tablet(judge: Judge, call: Json) -> bool:
@@ -337,6 +360,7 @@ def freshness(judge: Judge) -> None:
     of_restores(judge, timelines)
     of_chains(judge, timelines)
     of_new_disks(judge, timelines)
+    of_cursors(judge, timelines)
     of_budgets(judge, timelines)
     latest = (read for read in reversed(judge.record.answered("read")) if read["latest"])
     ready = {(read["node"], read["life"]): read["t1"] for read in latest}
@@ -364,7 +388,7 @@ def freshness(judge: Judge) -> None:
                 bounds = binding(judge, call)
                 if is_release(call):
                     judge_against_all(judge, lane, call, entries, reduce(int.__or__, (owed[it] for it in bounds)))
-                for bound in (it for it in bounds if owed[it] or it[0] != "P1 archived"):
+                for bound in (it for it in bounds if owed[it] or it[0] not in ("P1 archived", "feed")):
                     lacking = owed[bound] & ~entries & must_build_on(lane, call)
                     if lacking and is_release(call) and bound != ("P8 caught up", "plant"):  # That has spread.
                         lacking &= ~settled_repeats(lane, entries, lacking)

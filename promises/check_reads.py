@@ -191,7 +191,7 @@ def pages(judge: Judge) -> None:
     for framed in judge.record.of("framed"):
         judge.demand("P2 same frontier", len(set(framed["shas"])) <= 1 >= len(set(framed["statuses"])), str(framed))
     for page in judge.record.of("changes"):
-        for change in page["changes"]:
+        for change in (it for it in page["changes"] if it["part"] in SHOP):  # The other lanes are long.
             if state := judge.state(change["part"], change["basis"]):
                 judge.demand("feed", state.status == change["status"], f"{place(page)}: {change} is {state.status}")
     for call in (it for it in judge.record.of("old-cursor") if it["node"].startswith("plant")):

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from check_fresh import Shown, is_followed
 from checking import WRITES_NOTHING, Judge, parts_of, place
 from lane import heads
-from parts import BUSY, SHARED
+from parts import BUSY, SHARED, SHOP
 from record import Json
 
 CAUSES = {"scrapped": "scrapped", "contested": "contests", "held": "holds", "nonconforming": "open_findings"}
@@ -19,7 +19,7 @@ def bases(judge: Judge) -> Iterator[tuple[Json, str, str]]:
     for deep in judge.record.of("deep"):
         yield from ((deep, part, held["basis"]) for part, held in deep["answer"]["parts"].items() if held)
     for page in judge.record.of("changes"):
-        yield from ((page, change["part"], change["basis"]) for change in page["changes"])
+        yield from ((page, it["part"], it["basis"]) for it in page["changes"] if it["part"] in SHOP)
 
 
 def untold(judge: Judge) -> dict[str, list[float]]:

@@ -12,6 +12,11 @@ def sick_plants(judge: Judge) -> None:
         judge.demand("work goes on beside a sick plant", goes_on, str(event))
 
 
+def paused_keepers(judge: Judge) -> None:
+    for event in judge.record.of("paused-keepers"):
+        judge.demand("keepers", event["copies"] > 1, f"a hold did not wait for keepers that were only paused: {event}")
+
+
 def stops(judge: Judge) -> None:
     for drain in judge.record.of("drain"):
         has_last_line = [(it["stopped"], it["problem"]) for it in drain["stream"]] == [(True, "stopping")]

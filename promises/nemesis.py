@@ -382,17 +382,18 @@ class Nemesis:
         cut_off = []
         if fleet.archives and rng.random() < 0.7:
             self.archives.harm()
-        if rng.random() < 0.2:
+        may_cut = not fleet.theme.is_direct
+        if may_cut and rng.random() < 0.2:
             self.narrow(rng.choice(fleet.plants + fleet.tablets), fleet.nodes)
-        if rng.random() < fleet.theme.frayed:
+        if may_cut and rng.random() < fleet.theme.frayed:
             self.fray()
             time.sleep(rng.uniform(1, 4))
-        elif rng.random() < 0.75:
+        elif may_cut and rng.random() < 0.75:
             cut_off = self.split()
         for _ in range(rng.randint(3, 6)):
             time.sleep(pace * rng.uniform(0.1, 1.0))
             self.strike(losses)
-            if rng.random() < 0.15:
+            if may_cut and rng.random() < 0.15:
                 cut_off = self.split()
         if cut_off and losses["plant"] and cut_off[0] not in self.paused + self.away and rng.random() < 0.5:
             self.lose_disk(cut_off[0])

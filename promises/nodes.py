@@ -7,6 +7,7 @@ import json
 import os
 import random
 import re
+import socket
 import subprocess
 import threading
 import time
@@ -19,7 +20,7 @@ import power
 from launcher import NodeProcess, claim_port
 from laws import summary
 from net import Net
-from parts import CHANGING_LISTS, CROWD, FOLLOWED, LAWS, LINKED_TABLETS, SHARED, UNFINALISED_LAWS
+from parts import CHANGING_LISTS, CROWD, FOLLOWED, LAWS, LINKED_TABLETS, PATIENCE_S, SHARED, UNFINALISED_LAWS
 from record import Events, Json
 from schema import Schemas
 from themes import Theme
@@ -29,6 +30,7 @@ STATUS_FIELDS = (
     *("ready", "waiting_for", "refusals", "keepers", "counts", "counted_plants", "counting_problem"),
     *("entries", "history_hash", "forks", "stranded", "adopted_parts"),
 )
+POSTED_READS = ("reading", "trail", "known", "work", "held-photos", "dry-run")
 SUCCESSOR_GAP_BYTES = 512 << 20
 now = time.time  # The clock of the receipts, which P9 is judged by.
 
@@ -172,7 +174,12 @@ class Node:
             self.local.link.request(method, url, json.dumps(body) if isinstance(body, dict) else body, sent)
             response = self.local.link.getresponse()
             answer = response.read()
-        except (OSError, http.client.HTTPException):
+        except (OSError, http.client.HTTPException) as error:
+            is_read = method == "GET" or path in POSTED_READS
+            if isinstance(error, TimeoutError) and is_read and self.local.link.sock and random.random() < 0.5:
+                threading.Thread(
+                    target=self.wait_on, args=(self.local.link.sock.dup(), stamp, url), daemon=True
+                ).start()
             self.local.boot = None
             self.local.link.close()
             return stamp | {"t1": now()}, b""
@@ -182,9 +189,20 @@ class Node:
             self.local.boot = None
         asked = body if isinstance(body, dict) else dict(parse_qsl(urlsplit(url).query))
         self.fleet.inspect(method, url.split("?")[0], asked.get("part"), stamp, response, answer)
-        if stamp.get("problem") == "no-such-part" and asked.get("part") in FOLLOWED and "frontier" not in asked:
+        if (
+            stamp.get("problem") == "no-such-part"
+            and asked.get("part") in FOLLOWED
+            and not asked.keys() & {"frontier", "known_at"}
+        ):
             self.events.append(stamp | {"is": "absent", "part": asked["part"], "path": url})
         return stamp, answer
+
+    def wait_on(self, link: socket.socket, stamp: Json, path: str) -> None:
+        """The caller of this read has given up. The node must still begin its answer, or close the link."""
+        with link, contextlib.suppress(OSError):
+            link.settimeout(max(0.01, stamp["t0"] + PATIENCE_S - now()))
+            stamp = stamp | {"code": 200 * bool(link.recv(1))}
+        self.events.append(stamp | {"is": "patient", "path": path, "t1": now()})
 
     def unanswered(self) -> Json:
         """The stamp of a call that is about to be sent, should the machine lose power before its answer."""
@@ -326,7 +344,7 @@ class Fleet:
         """Where the node listens, and where others dial it."""
         listen, front = claim_port(), claim_port()
         self.net.tell("serve", node.name, node.site, front, listen)
-        return f"127.0.0.1:{listen}", f"127.0.0.1:{front}"
+        return f"127.0.0.1:{listen}", f"127.0.0.1:{listen if self.theme.is_direct else front}"
 
     def enrol(self, name: str, place: int) -> Node:
         node = Node(self, name, place % self.theme.sites)

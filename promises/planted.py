@@ -33,6 +33,7 @@ BOUNDS = (
     "P3 whole shifts",
     "P5 gaps",
     "failures stop releases",
+    "feed",
 )  # `freshness` makes these if it has a case.
 
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from datetime import UTC, datetime
 
 from checking import Judge
-from parts import BUILT, CHANGING_LISTS, FOLLOWS_ALL, RECALLS, SHARED, SHOP
+from parts import BUILT, CHANGING_LISTS, FOLLOWS_ALL, RECALLS, SHARED, SHOP, STRUCK, STRUCK_HOLD
 from planted_rules import LATE, first
 from record import Json, Record
 
@@ -746,6 +746,81 @@ def a_cursor_from_before_a_wipe_is_taken(story: Story, wrong: bool) -> None:
     story.call("old-cursor", "plant-0", 2)
 
 
+@breaks("feed")
+def a_cursor_is_taken_after_a_leap_without_what_it_showed(story: Story, wrong: bool) -> None:
+    story.add("feed-begun", node="plant-0", t1=LATE)
+    story.call("changes", "plant-0", 1, changes=[{"part": "STORY/1", "basis": story.shift(OFFLINE, 0, "STORY/1")}])
+    story.wipe("plant-0", 2)
+    story.add("leapt", node="plant-0", t=LATE + 3)
+    story.call("old-cursor", "plant-0", 4 if wrong else 6)
+    story.read("plant-0", 5, "STORY/1", None)
+
+
+@breaks("turns")
+def a_later_order_goes_first(story: Story, wrong: bool) -> None:
+    for n, sent in enumerate([2, 0] if wrong else [0, 2]):
+        basis = decide(story, f"turn-{n}", HOLD | {"part": "STORY/1"}, {"ended": []}, 4)
+        story.record.of("order")[-1].update(t0=LATE + sent, code=200, answer={"bases": {"STORY/1": basis}})
+
+
+def strike_and_measure_again(story: Story, is_a_retest: bool) -> str:
+    """The first value is voided, and a file gives a second, with a later time of its own or with none."""
+    measured_part(story, part := f"{STRUCK}story")
+    trail = story.record.trails[part]
+    decide(story, "75" * 32, {"kind": "void", "part": part, "measurements": [trail[2]["id"]]}, {}, 1)
+    second = {"id": "74" * 32, "parents": [trail[-1]["id"]], "seen": [f"{'f6' * 25}{4 if is_a_retest else 1:014x}"]}
+    trail.append(trail[2] | second | {"source": "w", "at": datetime.fromtimestamp(LATE + 2, UTC).isoformat()})
+    return part
+
+
+def hold_as_a_plant(story: Story, part: str, time: float) -> None:
+    hold = {"kind": "hold", "part": part, "ref": STRUCK_HOLD, "text": f"{'74' * 32} {'75' * 32}"}
+    decide(story, "twinlaw/recall/struck", hold, {"ended": []}, time)
+
+
+@breaks("struck stops releases")
+def a_release_rests_on_a_value_in_question(story: Story, wrong: bool) -> None:
+    release_unanswered(story, strike_and_measure_again(story, is_a_retest=not wrong), 3)
+
+
+@breaks("struck held")
+def a_part_ends_released_on_a_value_in_question(story: Story, wrong: bool) -> None:
+    release_unanswered(story, part := strike_and_measure_again(story, is_a_retest=False), 3)
+    if not wrong:
+        hold_as_a_plant(story, part, 4)
+
+
+@breaks("struck spares the rest")
+def a_retest_is_held(story: Story, wrong: bool) -> None:
+    hold_as_a_plant(story, strike_and_measure_again(story, is_a_retest=wrong), 3)
+
+
+def dated_export(story: Story, time: float, basis: str | None) -> None:
+    story.call("dated", "plant-0", 9, part="STORY/1", at=LATE + time, basis=basis, is_replayed=True, said="")
+
+
+@breaks("dated exports")
+def an_order_is_known_before_it_was_given(story: Story, wrong: bool) -> None:
+    dated_export(story, 1 if wrong else 3, decide(story, "hold", HOLD | {"part": "STORY/1"}, {"ended": []}, 2))
+
+
+@breaks("dated exports")
+def a_patch_is_known_before_it_was_recorded(story: Story, wrong: bool) -> None:
+    dated_export(story, 1 if wrong else 3, story.shift(OFFLINE, 2, "STORY/1"))
+
+
+@breaks("dated exports")
+def an_earlier_order_is_not_known(story: Story, wrong: bool) -> None:
+    story.read("plant-0", 4, "STORY/1", decide(story, "hold", HOLD | {"part": "STORY/1"}, {"ended": []}, 2))
+    dated_export(story, 3 if wrong else 1, None)
+
+
+@breaks("dated exports")
+def its_replay_goes_by_another_basis(story: Story, wrong: bool) -> None:
+    dated_export(story, 3, story.shift(OFFLINE, 2, "STORY/1"))
+    story.record.of("dated")[-1]["is_replayed"] = not wrong
+
+
 @breaks("commands")
 def a_restored_plant_makes_a_backup_before_it_has_caught_up(story: Story, wrong: bool) -> None:
     story.wipe("plant-0", 1, kept_s=0)
@@ -794,3 +869,4 @@ outcome("eras-without", "eras go on", {"has_grown": True}, has_grown=False)
 outcome("read-back", "a drop rests on sound copies", READ_BACK, garbled=0, has_dropped=False, exit=3)
 outcome("backlog", "the backlog is long", {"ticks": 4_001}, ticks=4_000)
 outcome("split-eras", "eras go on", {"has_rival": True}, has_rival=False)
+outcome("paused-keepers", "keepers", {"copies": 2}, copies=1)

@@ -10,6 +10,7 @@ from calls import order
 from nemesis import RECOVERY_S, Nemesis
 from nodes import Node, now, within
 from parts import PATIENCE_S, SHARED, revise
+from reach import RELINK_S
 from record import Json
 
 UNHEALTHY_S = 10
@@ -63,6 +64,24 @@ def hung_disk(nemesis: Nemesis) -> None:
     nemesis.heal()
     is_back = within(RECOVERY_S, lambda: health(plant) == "good", 0.2)
     fleet.events.append({"is": "hung", "node": plant.name, "has_failed": has_failed, "is_back": is_back})
+
+
+def paused_keepers(nemesis: Nemesis) -> None:
+    """Every other plant is paused for 4 s. Their kernels still acknowledge, so a hold must wait. Its plant then loses its disk."""
+    rng = nemesis.rng
+    plant, *others = rng.sample(nemesis.fleet.plants, len(nemesis.fleet.plants))
+    nemesis.copy(plant)
+    time.sleep(RELINK_S)
+    for other in others:
+        nemesis.pause(other)
+    (waking := threading.Timer(4, nemesis.heal)).start()
+    time.sleep(rng.choice([0, 1, 2]))
+    answer = order(plant, *hold(nemesis, "paused"), seconds=RECOVERY_S)["answer"]
+    waking.join()
+    nemesis.fleet.events.append(
+        {"is": "paused-keepers", "node": plant.name, "copies": answer["copies"] if answer else 0}
+    )
+    nemesis.lose_disk(plant)
 
 
 def narrow_line(nemesis: Nemesis) -> None:

@@ -22,6 +22,8 @@ class Theme:
     buckets: bool = False  # The two archives are in S3.
     budgets: bool = False  # Tablets let go of history, to stay within 4 MiB.
     lots: bool = False  # Lots are made and recalled.
+    dates: bool = False  # An auditor asks for exports as of earlier moments. No plant may be revoked.
+    is_direct: bool = False  # Nodes dial each other past the proxies, so no link is cut or slowed.
     begins_old: bool = False  # The last release makes the fleet, and each node runs that until a round upgrades it.
     storms_harm_archives: bool = True
     drain_s: int = 0  # Each plant's --drain, if it has one.
@@ -46,7 +48,7 @@ WITH_SOUND_ARCHIVES = partial(WITH_ERAS, storms_harm_archives=False, troubles=("
 WITH_SICK = partial(Theme, troubles=("slow_disk", "hang_disk"), disk_trouble=0.25, drain_s=3)
 THEMES = {
     "mixed": Theme(aimed={"kill_during_import": 0.3, "harm_during_a_sync": 0.5}, once=("dead_neighbour",)),
-    "lost-cause": Theme(aimed={"lost_cause": 0.7, "carried_away": 0.4}),
+    "lost-cause": Theme(dates=True, aimed={"lost_cause": 0.7, "carried_away": 0.4}),
     "restores": Theme(plant_losses=(2, 2, 3), aimed={"restores_across_a_split": 0.6}, once=("retire_in_doubt",)),
     "members": Theme(aimed=MEMBERS, once=("revoke_tablet", "revoke_tablet")),
     "counting": Theme(
@@ -112,8 +114,10 @@ THEMES = {
     "buckets": Theme(archives=True, buckets=True, seconds=90, once=(*ERAS, "slow_archives")),
     "budgets": Theme(budgets=True, seconds=60, aimed={"carried_away": 0.3, "restore_tablets": 0.2}, once=("age",)),
     "budgets-power": Theme(budgets=True, seconds=60, power=True, aimed={"flicker": 0.6}, once=("age",)),
-    "lots": Theme(lots=True, aimed={"lost_cause": 0.2, "restores_across_a_split": 0.2}),
-    "years": Theme(archives=True, budgets=True, lots=True, seconds=90, sites=2, once=(*ERAS, "destroy_site")),
+    "lots": Theme(dates=True, lots=True, aimed={"lost_cause": 0.2, "restores_across_a_split": 0.2}),
+    "years": Theme(
+        dates=True, archives=True, budgets=True, lots=True, seconds=90, sites=2, once=(*ERAS, "destroy_site")
+    ),
     "clocks": Theme(clocks=True, aimed={"lost_cause": 0.3, "join": 0.15, "retire": 0.15}),
     "budgets-restores": WITH_BUDGETS(
         repeats_blind=True,
@@ -128,6 +132,7 @@ THEMES = {
         plants=(4,), lots=True, aimed=MEMBERS, once=("age", "revoke_tablet", "replace", "revoke_tablet")
     ),
     "eras-restores": WITH_ERAS(
+        dates=True,
         plants=(4,),
         repeats_blind=True,
         aimed={"restores_across_a_split": 0.5, "restore_tablets": 0.5, "lost_cause": 0.3},
@@ -149,18 +154,23 @@ THEMES = {
     "photos-buckets": WITH_PHOTOS(buckets=True, once=("age", "lose_photo_holders", "restores_across_a_split")),
     "backlog": Theme(plants=(4, 5), sites=2, clients=16, order_rate=350, once=("backlog",)),
     "two-disks": Theme(once=("two_disks", "two_disks")),
-    "hubs": Theme(plants=(8, 10, 12), sites=3, order_rate=60, aimed={"at_hubs": 1}, once=("split_off_a_site",)),
+    "hubs": Theme(
+        dates=True, plants=(8, 10, 12), sites=3, order_rate=60, aimed={"at_hubs": 1}, once=("split_off_a_site",)
+    ),
     "peak": Theme(plants=(8,), tablets=12, sites=2, shift_patches=20_000, seconds=25, once=("peak",)),
     "relays": Theme(plants=(20,), sites=2, shift_patches=5_000, order_rate=60, seconds=25, once=("peak",)),
     "flood": Theme(plants=(4, 8), crowd=170, linked_every=20, trickle_s=4, order_rate=60, once=("flood",)),
     "crowd": Theme(plants=(3, 4), crowd=240, trickle_s=1.4, order_rate=60, once=("crowd", "crowd")),
     "sick": WITH_SICK(once=("hung_disk", "narrow_line", "rolling_restart")),
     "sick-sites": WITH_SICK(plants=(6, 8), sites=2, aimed={"hung_disk": 0.5}, once=("narrow_line", "rolling_restart")),
-    "eras-sick": WITH_SICK(archives=True, plants=(4,), once=("age", "hung_disk", "rolling_restart", "dead_archives")),
+    "eras-sick": WITH_SICK(
+        dates=True, archives=True, plants=(4,), once=("age", "hung_disk", "rolling_restart", "dead_archives")
+    ),
     "writers": WITH_SOUND_ARCHIVES(plants=(4,), once=("garbled_writes", "one_writer")),
     "lost-side": WITH_SOUND_ARCHIVES(plants=(6,), once=("lose_a_side", "age")),
     "rolling": Theme(begins_old=True, plants=(5,), plant_losses=(0, 1), once=("roll", "roll", "finalise")),
     "eras-rolling": WITH_ERAS(begins_old=True, plants=(5,), plant_losses=(0, 1), once=("roll", "roll", "finalise")),
     "disaster": Theme(plants=(2, 3, 4), once=("lose_every_plant",)),
     "eras-disaster": WITH_SOUND_ARCHIVES(plants=(4,), once=("lose_every_plant", "age")),
+    "direct": Theme(is_direct=True, dates=True, aimed={"paused_keepers": 1}),
 }

@@ -3,6 +3,7 @@
 import json
 import random
 import threading
+from datetime import UTC, datetime
 
 from nodes import Fleet, Node, cli, now, sha
 from parts import FOLLOWED, RECALLS, SELDOM_WATCHED, SHARED, SHOP, STAMPED, STRUCK
@@ -41,8 +42,8 @@ def feed(fleet: Fleet, node: Node, ended: threading.Event) -> None:
             cursor, life = page["cursor"], stamp["life"]
             last |= {change["part"]: change for change in page["changes"]}
             last |= {part: {"withheld": True} for part in page.get("withheld", [])}
-            sample = [change for change in page["changes"] if change["part"] in SHOP][:1]
-            fleet.events.append(stamp | {"is": "changes", "changes": sample})
+            changes = [change for change in page["changes"] if change["part"] in FOLLOWED]
+            fleet.events.append(stamp | {"is": "changes", "changes": changes})
             if is_over and not page["more"]:
                 fleet.events.append({"is": "feed", "node": node.name, "last": last})
                 return
@@ -117,6 +118,23 @@ def exported(node: Node, part: str) -> None:
         node.events.append(event)
         if event["basis"]:
             node.read(part, basis=event["basis"], laws=event["laws"])
+
+
+def dating(fleet: Fleet, rng: random.Random) -> None:
+    """Asks a plant for an export as of an earlier moment of the run, and replays it for that moment."""
+    began, file = now(), fleet.root / "export-dated"
+    while not fleet.stopping.wait(0.3):
+        plant, part, at = rng.choice(fleet.plants), rng.choice(SHOP + SHARED[:20]), rng.uniform(began, now()) // 0.5 / 2
+        time = datetime.fromtimestamp(at, UTC).isoformat()
+        stamp, export = plant.get("export", part=part, known_at=time)
+        event = stamp | {"is": "dated", "part": part, "at": at, "basis": None, "is_replayed": True, "said": ""}
+        if stamp["code"] == 200:
+            file.write_bytes(export)
+            plain, dated = cli("replay", file), cli("replay", file, "--known-at", time)
+            event["basis"], event["said"] = json.loads(plain.stdout or "{}").get("basis"), dated.stderr.decode()[-400:]
+            event["is_replayed"] = not plain.returncode and dated.returncode in (0, 3) and dated.stdout == plain.stdout
+        if stamp["code"] in (200, 404):
+            fleet.events.append(event)
 
 
 def listed(plant: Node) -> None:
