@@ -45,6 +45,10 @@ def answered(*calls: Json) -> list[Json]:
     return [call["answer"] for call in calls if call["answer"]]
 
 
+def is_first_to_stall(order: Json) -> bool:
+    return order.get("problem") == "archive-stalled" and not order.get("is_behind_a_refusal")
+
+
 def archives(judge: Judge) -> None:
     for command in judge.record.of("archive-command"):
         judge.demand("archives are whole", command["exit"] == 0, str(command))
@@ -52,7 +56,11 @@ def archives(judge: Judge) -> None:
         archive = status["archive"]
         has_dropped = archive["floor_era"] and archive["store_bytes"] <= archive["budget_bytes"]
         judge.demand("plants drop", has_dropped and not archive["stalled"], f"{status['node']} ends with {archive}")
+    # spec/api.md: a stream's line shares the refusal of an earlier line about its part, even if it is a hold.
+    stalled = {(it["node"], it["t0"]) for it in judge.record.of("order") if is_first_to_stall(it)}
     for order in judge.record.of("order") if judge.has_archives else []:
+        if order.get("is_behind_a_refusal") and (order["node"], order["t0"]) in stalled:
+            continue
         is_new = order["key"].startswith("OLD/") and not order["retry"]
         if is_new or all(step["kind"] == "hold" and "expect" not in step for step in order["steps"]):
             told = f"{place(order)}: {order.get('error')}"

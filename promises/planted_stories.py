@@ -756,6 +756,14 @@ def a_cursor_is_taken_after_a_leap_without_what_it_showed(story: Story, wrong: b
     story.read("plant-0", 5, "STORY/1", None)
 
 
+@breaks("needs no archive")
+def a_streamed_hold_stalls_behind_a_line_that_did_not(story: Story, wrong: bool) -> None:
+    status, refused = story.judge.rest["statuses"][0], {"answer": None, "code": 503, "problem": "archive-stalled"}
+    status["archive"] = status.get("archive") or {"floor_era": 1, "store_bytes": 0, "budget_bytes": 1, "stalled": None}
+    story.order("plant-0", 0, RELEASE).update(refused | ({"problem": "busy"} if wrong else {}))
+    story.order("plant-0", 0).update(refused, is_behind_a_refusal=True)
+
+
 @breaks("turns")
 def a_later_order_goes_first(story: Story, wrong: bool) -> None:
     for n, sent in enumerate([2, 0] if wrong else [0, 2]):
