@@ -58,6 +58,7 @@ For a first look, read these in order:
 - [Cheap drops, and quick dropped parts](cheap-drops.md)
 - [Dropped lanes for lists and orders](dropped-lanes.md)
 - [Keeping recent parts at any load](recent-parts.md)
+- [Drops that read no shifts](drops-with-no-shifts.md)
 - [Buckets, and places that hang](buckets.md)
 - [Real plants on an archive of 10,000 eras](old-archives.md)
 - [Eras that another build wrote](eras-across-builds.md)

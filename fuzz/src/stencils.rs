@@ -61,6 +61,7 @@ pub fn expand(input: &[u8]) -> Option<()> {
         .bytes(stencil_bits);
     let pack = [&(head.len() as u64).to_cbor()[..], &head, &stored].concat();
     let pack = Pack::parse(pack.into(), ROOT.fleet()).ok()?;
+    let _ = pack.skim_parts(|_| ());
     assert_eq!(pack.head().expand(&pack.head().spans()[0], &stored).ok()?.len(), usize::from(raw_len));
     // The items come before the frame's false hash is noticed.
     let visited = pack.visit::<Refusal>(|_, item| {

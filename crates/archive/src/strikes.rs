@@ -6,6 +6,7 @@ use crate::names::Name;
 use crate::rows::topic;
 use crate::terms::{self, TermKind};
 use crate::{Eras, Format, Result, gather};
+use std::collections::BTreeSet;
 use twinlaw_history::cbor::{Codec, Reader};
 use twinlaw_history::entry::{Action, Body, Entry, Labels};
 
@@ -48,6 +49,15 @@ impl Eras {
         let read = |_: &[u8], era: &[u8]| Ok(u32::from_cbor(era)?);
         let rows = self.spans().iter().map(|it| self.table(&it.directory).first((&[topic::LAST_OLD_ERA], &[]), read));
         Ok(gather(rows)?.into_iter().flatten().next().unwrap_or(0))
+    }
+
+    /// Each part with an archived run that [may strike](may_strike). None if there are more than `limit`, or if some eras are of
+    /// a format that does not list them.
+    pub fn parts_with_strikes(&self, limit: usize) -> Result<Option<BTreeSet<String>>> {
+        if self.last_old_era()? > 0 {
+            return Ok(None);
+        }
+        Ok(Some(self.parts(&[TermKind::Strike.term("")], "", 0, limit + 1)?).filter(|parts| parts.len() <= limit))
     }
 
     /// For each part, false if none of its archived runs [may strike](may_strike). It reads no lane's rows or pages.

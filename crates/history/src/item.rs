@@ -161,6 +161,16 @@ pub(crate) fn own_run(encoded: &[u8]) -> Option<&[u8]> {
     encoded.strip_prefix(&[0x82, RUN]).and_then(|rest| Reader::new(rest).bytes().ok())
 }
 
+/// What follows the head of the run's bytes, if these bytes start one of the sealer's own runs. The run need not be whole.
+pub(crate) fn in_own_run(encoded: &[u8]) -> Option<&[u8]> {
+    match encoded.strip_prefix(&[0x82, RUN])? {
+        [0x40..=0x57, run @ ..] | [0x58, _, run @ ..] | [0x59, _, _, run @ ..] | [0x5a, _, _, _, _, run @ ..] => {
+            Some(run)
+        }
+        _ => None,
+    }
+}
+
 /// A run's leaf is the item `[0, last id]`, so the run's bytes are hashed only once.
 pub(crate) fn run_leaf(last: EntryId) -> Hash {
     Hash(hash_short(run_leaf_message(last)))

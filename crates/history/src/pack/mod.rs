@@ -138,20 +138,40 @@ impl Pack {
 
     /// The same with each run's whole header.
     pub fn skim_with_headers(&self, mut visit: impl FnMut(WriterId, &crate::Header, &[u8])) -> Result<(), Refusal> {
-        let Some(stored) = self.as_sent() else { return self.skim_frames(visit) };
+        let Some(stored) = self.as_sent() else {
+            return self.head.spans().iter().try_for_each(|span| self.skim_frame(span, &mut visit));
+        };
         self.head.visit_as_sent(stored, Care::RunsAlone, |_, item| {
             item.run().inspect(|run| visit(run.writer(), run.header(), run.entry_bytes()));
             Ok(())
         })
     }
 
-    fn skim_frames(&self, mut visit: impl FnMut(WriterId, &crate::Header, &[u8])) -> Result<(), Refusal> {
+    /// The part of each run, for a small share of what [`Pack::skim`] costs, since it expands no measurements. That relies on a
+    /// stencil's rows being measurements, which no reader checks. So it is only for choosing what to cache.
+    pub fn skim_parts(&self, mut visit: impl FnMut(&str)) -> Result<(), Refusal> {
+        if self.as_sent().is_some() {
+            return self.skim(|_, part, _| visit(part));
+        }
         for span in self.head.spans() {
-            let raw = self.head.expand(span, &self.bytes[span.bytes.clone()])?;
-            let mut r = Reader::new(&raw);
-            while !r.is_done() {
-                Item::skim(&mut r, self.head.writer_of_runs(), &mut visit)?;
+            let headers = stencil::literal_headers(&self.bytes[span.bytes.clone()], span.raw_len);
+            match headers.filter(|headers| headers.len() == span.node.leaves.len()) {
+                Some(headers) => headers.iter().for_each(|header| visit(&header.part)),
+                None => self.skim_frame(span, |_, header, _| visit(&header.part))?,
             }
+        }
+        Ok(())
+    }
+
+    fn skim_frame(
+        &self,
+        span: &FrameSpan,
+        mut visit: impl FnMut(WriterId, &crate::Header, &[u8]),
+    ) -> Result<(), Refusal> {
+        let raw = self.head.expand(span, &self.bytes[span.bytes.clone()])?;
+        let mut r = Reader::new(&raw);
+        while !r.is_done() {
+            Item::skim(&mut r, self.head.writer_of_runs(), &mut visit)?;
         }
         Ok(())
     }

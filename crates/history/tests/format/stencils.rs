@@ -93,6 +93,9 @@ fn runs_come_back_to_the_byte_however_odd_their_measurements_are() {
             let (_, items) = fleet.receive(pack.bytes()).unwrap_or_else(|refusal| panic!("seed {seed}: {refusal}"));
             assert!(items.iter().filter_map(Item::run).map(Run::bytes).eq(runs.iter().map(Run::bytes)), "seed {seed}");
             stencilled += u32::from(is_stencilled(&pack));
+            let mut parts = Vec::new();
+            pack.skim_parts(|part| parts.push(part.to_owned())).unwrap();
+            assert!(parts.iter().eq(runs.iter().map(Run::part)), "seed {seed}");
         }
     }
     assert!(stencilled > 450, "{stencilled}");

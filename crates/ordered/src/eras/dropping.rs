@@ -123,7 +123,7 @@ impl Plant {
         assert!(unsecured.is_empty(), "each era is in enough places before its history is dropped");
         let (archive, risen) = (&grounds.copies()?, rise.applied_to(self.store().snapshot()));
         self.secure_logged_photos((archive, grounds.config.copies_min), &era, risen.floor_position())?;
-        if let Err(error) = self.fold_before_dropping(risen.floor_position()) {
+        if let Err(error) = self.fold_before_dropping(risen.floor_position(), &era) {
             tracing::warn!(%error, "cannot look for struck values in the history that is to be dropped");
         }
         self.store().save_ends(&rise);

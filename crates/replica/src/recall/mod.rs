@@ -12,6 +12,7 @@ mod catalogue;
 mod components;
 mod counts;
 pub mod layers;
+mod leaving;
 mod list;
 mod listings;
 pub mod old_ends;

@@ -2,6 +2,7 @@
 //!
 //! The catalogue folds each lane that changes, and marks the folds that may be owed a step. So a part with no strike costs no more than
 //! its status. The marks are saved with the catalogue, and a plant that starts looks at each marked part again.
+//! The catalogue has no rows for dropped lanes, so the marks that a [drop](super::leaving) makes are saved in a note.
 
 use super::Moment;
 use super::Void;
@@ -9,23 +10,38 @@ use super::archived::UNFOLDED;
 use super::layers::Clue;
 use super::row::{MAY_BE_OWED, Row};
 use crate::{At, Replica, Result};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::Run;
+use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Action, Body, Entry};
 use twinlaw_laws::{State, Status};
 use twinlaw_store::{Cursor, LogPosition, Snapshot};
 
 /// Where the log ended when the plant first ran a build with this sweep.
 const NOTE: &str = "struck-since";
+/// The parts that drops have marked, as of the last drop. Names past the limit are only in memory.
+const DROPPED_NOTE: &str = "struck-dropped";
+const DROPPED_NOTE_BYTES_MAX: usize = 64 << 10;
+
 /// The parts that the catalogue has marked and that no sweep has taken yet, each with the position of its last run.
 #[derive(Default)]
 pub(crate) struct Marked {
     parts: BTreeMap<String, u64>,
     /// The marks in the catalogue's files are among them.
     has_saved: bool,
+    /// The parts that drops have marked, until each is seen to be owed nothing. None until their note has been read.
+    dropped: Option<BTreeSet<String>>,
 }
 
 impl Marked {
+    fn dropped(&mut self, replica: &Replica) -> &mut BTreeSet<String> {
+        self.dropped.get_or_insert_with(|| {
+            let noted = replica.note(DROPPED_NOTE).and_then(|note| Vec::<String>::from_cbor(&note).ok());
+            self.parts.extend(noted.iter().flatten().map(|part| (part.clone(), u64::MAX)));
+            noted.into_iter().flatten().collect()
+        })
+    }
+
     pub(super) fn add(&mut self, folds: &[(String, Row)]) {
         self.parts
             .extend(folds.iter().filter(|(_, row)| row.may_be_owed()).map(|(part, row)| (part.clone(), row.last)));
@@ -51,6 +67,15 @@ pub(super) fn is_watched(state: &State, status: Status) -> bool {
 impl Moment<'_> {
     /// What a marked part is owed when nobody asks for its release.
     pub fn owed_for_struck_values(&self, part: &str) -> Result<Vec<Void>> {
+        let (owed, mut marked) = (self.owed_as_marked(part)?, self.replica.marked.lock());
+        // A drop may have marked it again since this moment.
+        if owed.is_empty() && !marked.parts.contains_key(part) {
+            marked.dropped(self.replica).remove(part);
+        }
+        Ok(owed)
+    }
+
+    fn owed_as_marked(&self, part: &str) -> Result<Vec<Void>> {
         if !self.has_changed_since_the_upgrade(part, true)? || self.is_old_with_no_strike(part)? {
             return Ok(Vec::new());
         }
@@ -75,6 +100,7 @@ impl Moment<'_> {
         if !places.is_empty() {
             return Ok(since < self.snapshot.floor_position());
         }
+        let is_marked = is_marked || self.replica.marked.lock().dropped(self.replica).contains(part);
         Ok(is_marked || self.is_catalogued_since(part, since)?)
     }
 
@@ -152,12 +178,28 @@ impl Replica {
             })?;
             let mut marked = self.marked.lock();
             marked.add(&rows);
+            marked.dropped(self);
             marked.has_saved = true;
         }
         Ok(!self.marked.lock().parts.is_empty())
     }
 
-    /// Each part comes with the position of its last run.
+    /// Marks parts that are about to leave the log, and that have had a run since the plant began watching.
+    pub(super) fn mark_dropped_parts(&self, parts: Vec<String>) {
+        let (mut marked, mut room_bytes) = (self.marked.lock(), DROPPED_NOTE_BYTES_MAX);
+        marked.parts.extend(parts.iter().map(|part| (part.clone(), u64::MAX)));
+        let dropped = marked.dropped(self);
+        dropped.extend(parts);
+        let fits = |part: &&String| room_bytes.checked_sub(part.len() + 3).inspect(|left| room_bytes = *left).is_some();
+        let noted = Vec::from_iter(dropped.iter().take_while(fits).cloned());
+        drop(marked);
+        // A full disk must not keep a plant from dropping.
+        if let Err(error) = self.set_note(DROPPED_NOTE, (!noted.is_empty()).then(|| noted.to_cbor()).as_deref()) {
+            tracing::warn!(%error, "cannot note which dropped parts may rest on struck values");
+        }
+    }
+
+    /// Each part comes with the position of its last run, or a later one.
     pub fn take_marked_parts(&self) -> BTreeMap<String, u64> {
         std::mem::take(&mut self.marked.lock().parts)
     }

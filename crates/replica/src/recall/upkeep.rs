@@ -6,8 +6,6 @@ use super::row::{Folded, Row};
 use super::{Catalogue, Moment, segment};
 use crate::{Error, Replica, Result};
 use parking_lot::MutexGuard;
-use twinlaw_archive::may_strike;
-use twinlaw_history::Pack;
 use twinlaw_laws::State;
 use twinlaw_store::LogPosition;
 
@@ -81,54 +79,6 @@ impl Replica {
             }
             Ok(Upkeep::More)
         })
-    }
-
-    /// Comes before the floor rises to `floor`. It folds the lanes that would leave the log before the catalogue has looked at their
-    /// struck values. There are none unless the catalogue is that far behind, and few of those have a strike. It may wait for the archive.
-    pub fn fold_before_dropping(&self, floor: LogPosition) -> Result<()> {
-        let Some(since) = self.watching_since(&self.store().snapshot()) else { return Ok(()) };
-        if self.catalogue.lock().settled.max(since.0) >= floor.0 {
-            return Ok(());
-        }
-        let struck = self.leaving_parts_with_strikes(floor)?;
-        self.mending_catalogue(|| {
-            let is_behind = || !struck.is_empty() && self.catalogue.lock().position() < floor;
-            while is_behind() && self.skim_for_catalogue()? == Upkeep::More {}
-            let catalogue = self.catalogue.lock();
-            let (layers, end) = (catalogue.layers.clone(), catalogue.position());
-            let unsettled = catalogue.settled.max(since.0)..floor.0;
-            drop(catalogue);
-            let moment = Moment { end, ..self.moment_of(self.store().snapshot()) };
-            for (part, row) in struck.iter().zip(layers.rows(&struck)?) {
-                if let Some(row) = row.filter(|row| unsettled.contains(&row.last) && row.folded_at(end).is_none()) {
-                    let fold = vec![(part.clone(), moment.share_with_no_fetch(part, row)?)];
-                    self.marked.lock().add(&fold);
-                    self.catalogue.lock().keep_folds(end, fold)?;
-                }
-            }
-            Ok(())
-        })
-    }
-
-    /// The parts that have runs in the log below `floor` and none above, and that may have had a strike. They ascend.
-    fn leaving_parts_with_strikes(&self, floor: LogPosition) -> Result<Vec<String>> {
-        let (held, mut going) = (self.store().snapshot(), foldhash::HashMap::<String, bool>::default());
-        for pack in held.packs_between(held.floor_position()..floor) {
-            Pack::parse(pack?.1, held.fleet())?.skim(|_, part, entries| match going.get_mut(part) {
-                Some(has_strike) => *has_strike = *has_strike || may_strike(entries),
-                None => _ = going.insert(part.to_owned(), may_strike(entries)),
-            })?;
-        }
-        let mut leaving = Vec::new();
-        for part in going.keys() {
-            leaving.extend(held.lane(part, floor)?.is_empty().then(|| part.clone()));
-        }
-        leaving.sort_unstable();
-        // An archive that cannot say leaves it to the folds.
-        let had_strikes = self.fetching(|| Ok(held.may_have_old_strikes(&leaving)?));
-        let mut had_strikes = had_strikes.unwrap_or_else(|_| vec![true; leaving.len()]).into_iter();
-        leaving.retain(|part| had_strikes.next() == Some(true) || going[part]);
-        Ok(leaving)
     }
 
     /// Calls `work` again, with an empty catalogue, if it finds a file of it damaged.

@@ -567,7 +567,11 @@ fn a_check_that_changes_nothing_names_each_damaged_file_that_a_start_would_make_
 
 #[test]
 fn a_reload_ends_no_escape_of_a_part_that_is_archived_before_or_after_it() {
-    for (is_dropped_first, gets_a_count) in [(true, false), (false, false), (false, true)] {
+    use twinlaw_archive::Format;
+    let cases = [(true, false, true), (false, false, false), (false, false, true), (false, true, false)];
+    for (format, (is_dropped_first, gets_a_count, is_restarted)) in
+        [Format::Second, Format::Third].into_iter().flat_map(|format| cases.map(|case| (format, case)))
+    {
         let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
         let plant = archiving(&site, &archive);
         plant.begin_watching_struck_values();
@@ -584,10 +588,13 @@ fn a_reload_ends_no_escape_of_a_part_that_is_archived_before_or_after_it() {
         site.accept(&plant, &[revise("P"), release("P"), void]);
         if !is_dropped_first {
             load(&plant);
-            plant.fold_before_dropping(plant.store().snapshot().position()).unwrap();
         }
-        archive_and_drop(&plant, &archive);
-        let plant = if is_dropped_first { site.restart(plant) } else { plant };
+        let era = next_era_in(&plant, &archive, format);
+        if !is_dropped_first {
+            plant.fold_before_dropping(plant.store().snapshot().position(), &era).unwrap();
+        }
+        assert!(drop_all(&plant, &archive, &era));
+        let plant = if is_restarted { site.restart(plant) } else { plant };
         if is_dropped_first {
             load(&plant);
         }
@@ -607,7 +614,7 @@ fn a_reload_ends_no_escape_of_a_part_that_is_archived_before_or_after_it() {
         };
         assert!(
             warm(&plant, &archive, || plant.export_unless_owed(&request, &|_| Ok(None))).is_err(),
-            "{is_dropped_first} {gets_a_count}"
+            "{is_dropped_first} {gets_a_count} {is_restarted}"
         );
         while twinlaw_archive::without_waiting(|| plant.tend_catalogue()).unwrap() == Upkeep::More {}
         let mut sweep = Sweep::default();

@@ -14,6 +14,8 @@ use twinlaw_history::{PackHead, Refusal, SealNumber, WriterId};
 const ENDS_SHARE: u64 = 4;
 /// Far more than one drop's ends take.
 const ENDS_FREE_BYTES: u64 = 64 << 20;
+/// So many seals of a branch cost about as much to look up as one. A fleet has thousands of chains, and most are this short.
+const SEALS_PER_LOOKUP: u64 = 128;
 
 fn refused<T>(why: String) -> Result<T> {
     Err(Error::Floor(why))
@@ -26,10 +28,13 @@ impl Snapshot {
         for (index, branch) in chain.branches.iter().enumerate() {
             let dropped = self.dropped_tip(writer, index);
             let (mut low, mut high) = (dropped.map_or(branch.first.0, |tip| tip.number.0 + 1), branch.tip.number.0 + 1);
-            while low < high {
+            while high - low > SEALS_PER_LOOKUP {
                 let middle = low.midpoint(high);
                 let is_before = self.branch_positions(writer, index, middle, middle)?[0] < position;
                 (low, high) = if is_before { (middle + 1, high) } else { (low, middle) };
+            }
+            if low < high {
+                low += self.branch_positions(writer, index, low, high - 1)?.partition_point(|it| *it < position) as u64;
             }
             if low == branch.first.0 {
                 break;

@@ -23,9 +23,10 @@ mod write;
 pub(super) use write::Encoder;
 
 use super::compression;
-use crate::Invalid;
 use crate::cbor::{Codec, Malformed, Reader};
 use crate::entry::Measurements;
+use crate::item::in_own_run;
+use crate::{Header, Invalid};
 use bytes::Bytes;
 use checker::Checker;
 use expand::Stencil;
@@ -77,6 +78,29 @@ impl<'a> Block<'a> {
     }
 }
 
+fn is_stencilled(stored: &[u8], raw_len: usize) -> bool {
+    stored.len() != raw_len && stored.first() == Some(&BLOCK_HEAD)
+}
+
+/// The headers of the sealer's own runs among a stencilled frame's literal bytes. It reads no stencil and no row.
+/// None for any other frame, and if the rows are not whole entries.
+pub(super) fn literal_headers(stored: &[u8], raw_len: usize) -> Option<Vec<Header>> {
+    let frame = Block::parse(stored).ok().filter(|it| is_stencilled(stored, raw_len) && it.outline_len <= raw_len)?;
+    let outline = compression::decompress(frame.outline, frame.outline_len).ok()?;
+    let (mut r, mut headers) = (Reader::new(&outline), Vec::new());
+    r = Reader::new(r.array_of(7).and_then(|()| r.bytes()).ok()?);
+    while !r.is_done() {
+        match in_own_run(r.rest()) {
+            Some(run) => {
+                r = Reader::new(run);
+                headers.push(Header::decode(&mut r).ok()?);
+            }
+            None => r.skip().ok()?,
+        }
+    }
+    Some(headers)
+}
+
 pub(super) struct Expanded<'a> {
     pub raw: Cow<'a, [u8]>,
     /// The stretches that are known to be measurements. They ascend.
@@ -125,7 +149,7 @@ impl Stencils {
         raw_len: usize,
         checkers: Option<&mut Checkers>,
     ) -> Result<Expanded<'a>, Invalid> {
-        if stored.len() == raw_len || stored.first() != Some(&BLOCK_HEAD) {
+        if !is_stencilled(stored, raw_len) {
             return Ok(Expanded { raw: compression::decompress(stored, raw_len)?, measurements: Vec::new() });
         }
         let expand = || {

@@ -5,6 +5,7 @@
 //!
 //! Invariants:
 //! - Unless the cache is crowded, each part in `parts` has all of its blocks in `blocks`, with its stamp or a later one.
+//! - The cutoff is above the floor only while the cache is crowded.
 //! - After [`Ledger::fit`], those blocks are within the room.
 
 use foldhash::HashMap;
@@ -55,6 +56,8 @@ pub(super) struct Ledger {
     waiting: HashMap<Box<str>, LogPosition>,
     /// The cache is *crowded* until the floor passes the log's end as it was when something was last left out.
     crowded_through: Option<LogPosition>,
+    /// The latest position of a part that has been left out of `waiting`. No earlier run is worth a look, since its part would have gone first.
+    cutoff: LogPosition,
     /// How much of [`CREDIT_BYTES_MAX`] is used up, and when that was.
     spent: (i64, u64),
 }
@@ -86,6 +89,10 @@ impl Ledger {
 
     pub fn stamp_of(&self, part: &str) -> Option<LogPosition> {
         self.parts.get(part).map(|it| it.stamp)
+    }
+
+    pub fn cutoff(&self) -> LogPosition {
+        self.cutoff
     }
 
     /// A part that may be in the archive has a run at this position.
@@ -167,7 +174,13 @@ impl Ledger {
             take_first(&mut self.parts, excess.0, |part| part.stamp);
         }
         if excess.1 > 0 {
-            take_first(&mut self.waiting, excess.1, |last| *last);
+            let mut lasts = Vec::from_iter(self.waiting.values().copied());
+            let cutoff = *lasts.select_nth_unstable(excess.1 - 1).1;
+            self.waiting.retain(|_, last| *last >= cutoff);
+            // One commit may have any number of parts.
+            let tied = self.waiting.len() - waiting_max;
+            take_first(&mut self.waiting, tied, |last| *last);
+            self.cutoff = self.cutoff.max(cutoff);
         }
         if self.size_bytes > room_bytes {
             let cost =
@@ -223,6 +236,25 @@ mod tests {
         let (lookups, is_whole) = play(500, 2_000, 4 << 20);
         assert!(is_whole && lookups <= 500 * (600 / LOGGED_S + 2), "{lookups}");
         assert!(play(1_000_000, 20, 4 << 20).1);
+    }
+
+    #[test]
+    fn runs_before_the_cutoff_would_not_have_waited() {
+        let (mut rng, mut ledgers) = (fastrand::Rng::with_seed(1), [Ledger::default(), Ledger::default()]);
+        let (end, mut spared) = (LogPosition(1 << 20), 0);
+        for batch in 0..12 {
+            for number in 0..32 << 10 {
+                let (part, position) = (format!("{batch}-{number}"), LogPosition(rng.u64(..end.0)));
+                ledgers[0].on_run(part.as_str().into(), position);
+                match position >= ledgers[1].cutoff() {
+                    true => ledgers[1].on_run(part.into(), position),
+                    false => spared += 1,
+                }
+            }
+            ledgers.iter_mut().for_each(|ledger| ledger.fit(u64::MAX, end));
+        }
+        assert!(spared > 100_000 && ledgers[0].waiting.len() == CROWDED_WAITING_MAX, "{spared}");
+        assert!(ledgers[0].waiting == ledgers[1].waiting);
     }
 
     #[test]

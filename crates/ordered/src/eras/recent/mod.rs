@@ -20,7 +20,7 @@ use foldhash::HashSet;
 use ledger::{Ledger, PLANS_MAX, stored_bytes};
 use std::collections::BTreeSet;
 use std::ops::Range;
-use touched::Runs;
+use touched::Latest;
 use twinlaw_archive::{Archive, ColdBlock, Directory, EraId, Eras, gather, listing};
 use twinlaw_history::{Hash, Pack, PlanId};
 use twinlaw_replica::Result;
@@ -36,6 +36,8 @@ const BATCH_NAMES: usize = 32 << 10;
 const AHEAD_BYTES_MAX: u64 = 16 << 20;
 
 type Pages = Vec<(ColdBlock, Vec<PlanId>)>;
+/// Each part comes with a position in the commit that has its run.
+type Runs = Vec<(LogPosition, Box<str>)>;
 
 #[derive(Default)]
 pub(crate) struct Recent {
@@ -63,9 +65,14 @@ fn blocks_and_plans((pages, mut used): (Pages, Vec<ColdBlock>)) -> (Vec<ColdBloc
     (used, pages.into_iter().flat_map(|(_, plans)| plans).collect())
 }
 
+/// No earlier run gets its part looked up.
+fn worth_from(ledger: &Ledger, next: &Snapshot) -> LogPosition {
+    ledger.cutoff().max(next.floor_position())
+}
+
 impl Plant {
     /// `next` is the store as it is, or as it will be after a rise. It waits for the archive.
-    pub(crate) fn keep_recent(&self, archive: &Archive, next: &Snapshot, now_ms: u64) -> Result<()> {
+    pub fn keep_recent(&self, archive: &Archive, next: &Snapshot, now_ms: u64) -> Result<()> {
         let (recent, eighth_bytes) = (&mut *self.state().recent.lock(), self.options.store.archive_disk_bytes / 8);
         let Some((floor, manifest)) = next.floor().filter(|_| eighth_bytes > 0) else { return Ok(()) };
         let eras = next.eras(manifest);
@@ -113,42 +120,55 @@ impl Plant {
     fn hear_of_runs(&self, recent: &mut Recent, next: &Snapshot) -> Result<()> {
         self.tell_overlay_of_commits();
         let (touched, has_missed) = (self.state().touched.take(), std::mem::replace(&mut recent.has_missed_runs, true));
-        match touched.filter(|_| recent.heard_through.is_some() && !has_missed) {
-            Some(runs) => self.note_runs(&mut recent.ledger, next, runs)?,
-            None => {
-                let (end, stretches) = (self.store.snapshot().position(), self.store.closed().into_iter());
-                let newest = stretches.map(|it| it.end).filter(|it| it.0 + SKIMMED_BYTES_MAX < end.0).max();
-                let archived_end = if recent.heard_through.is_none() { next.end_of_era()? } else { LogPosition(0) };
-                let from = recent.heard_through.max(newest).unwrap_or_default().max(archived_end);
-                self.skim(&mut recent.ledger, next, LogPosition(0)..archived_end)?;
-                self.skim(&mut recent.ledger, next, from..end)?;
+        let end = self.store.snapshot().position();
+        // What commits have not told is read from the log, the latest first, so that the ledger's cutoff may spare the rest.
+        let untold = match touched.filter(|_| recent.heard_through.is_some() && !has_missed) {
+            Some(Latest { runs, lost_before }) => {
+                self.note_runs(&mut recent.ledger, next, runs.into())?;
+                lost_before
             }
+            None => Some(end),
+        };
+        if let Some(untold_end) = untold {
+            let newest = self.store.closed().into_iter().map(|it| it.end).filter(|it| it.0 + SKIMMED_BYTES_MAX < end.0);
+            let archived_end = if recent.heard_through.is_none() { next.end_of_era()? } else { LogPosition(0) };
+            let from = recent.heard_through.max(newest.max()).unwrap_or_default().max(archived_end);
+            self.skim(&mut recent.ledger, next, from..untold_end)?;
+            self.skim(&mut recent.ledger, next, LogPosition(0)..archived_end)?;
         }
         (recent.heard_through, recent.has_missed_runs) = (Some(next.position()), false);
         Ok(())
     }
 
-    fn skim(&self, ledger: &mut Ledger, next: &Snapshot, range: Range<LogPosition>) -> Result<()> {
-        let (log, start) = (self.store.snapshot(), range.start.max(next.floor_position()));
-        let mut packs = log.packs_between(start..range.end.max(start)).peekable();
-        while packs.peek().is_some() {
-            let mut runs = Runs::new();
-            while let Some((position, bytes)) = packs.next_if(|_| runs.len() < BATCH_NAMES).transpose()? {
-                Pack::parse(bytes, log.fleet())?.skim(|_, part, _| runs.push((position, part.into())))?;
+    fn skim(&self, ledger: &mut Ledger, next: &Snapshot, mut range: Range<LogPosition>) -> Result<()> {
+        let (log, stretches) = (self.store.snapshot(), self.store.closed());
+        for start in stretches.iter().rev().map(|it| it.end).chain([LogPosition(0)]) {
+            let start = start.max(range.start).max(next.floor_position());
+            if start >= range.end || range.end <= ledger.cutoff() {
+                continue;
             }
-            self.note_runs(ledger, next, runs)?;
-            ledger.fit(u64::MAX, next.position());
+            let mut packs = log.packs_between(start..std::mem::replace(&mut range.end, start)).peekable();
+            while packs.peek().is_some() {
+                let mut runs = Runs::new();
+                while let Some((position, bytes)) = packs.next_if(|_| runs.len() < BATCH_NAMES).transpose()? {
+                    Pack::parse(bytes, log.fleet())?.skim_parts(|part| runs.push((position, part.into())))?;
+                }
+                self.note_runs(ledger, next, runs)?;
+            }
         }
         Ok(())
     }
 
-    fn note_runs(&self, ledger: &mut Ledger, next: &Snapshot, runs: Runs) -> Result<()> {
-        let are_old = self.fetching(|| Ok(gather(runs.iter().map(|(_, part)| next.may_be_old(part)))?))?;
-        let old = runs
-            .into_iter()
-            .zip(are_old)
-            .filter(|((position, _), is_old)| *is_old && *position >= next.floor_position());
-        old.for_each(|((position, part), _)| ledger.on_run(part, position));
+    /// The runs are in the log's order.
+    fn note_runs(&self, ledger: &mut Ledger, next: &Snapshot, mut runs: Runs) -> Result<()> {
+        while !runs.is_empty() {
+            let (mut latest, from) = (runs.split_off(runs.len().saturating_sub(BATCH_NAMES)), worth_from(ledger, next));
+            latest.retain(|(position, _)| *position >= from);
+            let are_old = self.fetching(|| Ok(gather(latest.iter().map(|(_, part)| next.may_be_old(part)))?))?;
+            let old = latest.into_iter().zip(are_old).filter(|(_, is_old)| *is_old);
+            old.for_each(|((position, part), _)| ledger.on_run(part, position));
+            ledger.fit(u64::MAX, next.position());
+        }
         Ok(())
     }
 
@@ -210,7 +230,7 @@ impl Plant {
             let (kept, others): (Vec<_>, Vec<_>) = parts.into_iter().partition(|it| ledger.stamp_of(it).is_some());
             add(ledger, &kept)?;
             for part in others {
-                let last = next.lane(&part, next.floor_position())?.pop();
+                let last = next.lane(&part, worth_from(ledger, next))?.pop();
                 last.into_iter().for_each(|last| ledger.on_run(part.as_str().into(), last.position));
             }
             ledger.fit(u64::MAX, next.position());

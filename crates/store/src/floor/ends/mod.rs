@@ -174,7 +174,7 @@ impl Snapshot {
         let mut nameless = HashMap::from_iter(unknown().map(|(index, (rows, _))| (rows[0].key(), index)));
         let mut named = Vec::new();
         for position in packs {
-            Pack::parse(self.pack_at(position)?, self.fleet())?.skim(|_, part, _| {
+            Pack::parse(self.pack_at(position)?, self.fleet())?.skim_parts(|part| {
                 let index = nameless.remove(&self.keys().key(Topic::Run, part.as_bytes()));
                 named.extend(index.map(|index| (part.to_owned(), index)));
             })?;
