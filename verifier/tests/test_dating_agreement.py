@@ -2,6 +2,7 @@
 
 import subprocess
 from datetime import UTC, datetime, timedelta
+from functools import cache
 from pathlib import Path
 from random import Random
 
@@ -33,6 +34,12 @@ def _times(data: bytes) -> list[str]:
     return [time.isoformat(timespec="milliseconds") for time in times]
 
 
+@cache
+def _subject(path: Path) -> tuple[str, object]:
+    statement = exports.parse(path.read_bytes()).statement
+    return statement.part, statement.heads[statement.part]
+
+
 @pytest.mark.parametrize("path", VALID, ids=lambda path: path.stem)
 def test_a_vector_at_each_of_its_dates(twinlaw: Twinlaw, capsysbinary: Capture, path: Path) -> None:
     for time in _times(path.read_bytes()):
@@ -43,9 +50,9 @@ def test_a_vector_at_each_of_its_dates(twinlaw: Twinlaw, capsysbinary: Capture, 
 def test_a_vector_beside_those_that_may_confirm_it(
     twinlaw: Twinlaw, capsysbinary: Capture, first: Path
 ) -> None:
-    """Vectors of one story have like names, and the last ones stand for all the rest."""
-    place = VALID.index(first)
-    for other in {*VALID[max(place - 3, 0) : place + 4], *VALID[-2:]}:
+    """Only a vector with the same heads can agree. A few others stand for all that differ."""
+    place, alike = VALID.index(first), (it for it in VALID if _subject(it) == _subject(first))
+    for other in {*alike, *VALID[max(place - 3, 0) : place + 4], *VALID[-2:]}:
         _agree(twinlaw, capsysbinary, first, "--min-plants", 1, "--compare", other)
     _agree(twinlaw, capsysbinary, first, "--min-plants", 2, "--compare", first)
 

@@ -65,7 +65,8 @@ fn adopt_the_second_shift(site: &Site, graz: &Node, is_revoked: bool) {
         Some(1) if is_revoked => ran.fails(&["holds no deferred suffix"]),
         _ => drop(ran.ok()),
     }
-    eventually("the second shift is adopted", || (graz.status()["deferred"] == json!([])).then_some(()));
+    let is_shown = || graz.get("/v1/trail?part=P").text().contains(r#""value":"10.1""#);
+    eventually("the second shift is adopted", || (graz.status()["deferred"] == json!([]) && is_shown()).then_some(()));
 }
 
 #[test]
