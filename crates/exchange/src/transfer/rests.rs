@@ -75,9 +75,12 @@ impl Rests {
         }
     }
 
-    /// The download that has just ended was from a plant.
-    pub fn on_plant_tried(&mut self, cargo: Cargo) {
-        self.rests.entry(cargo).and_modify(|rest| rest.is_at_a_plant = true);
+    /// The download that has just ended was from a plant. All streams share one rest, so a stream that the disk did not refuse
+    /// says nothing of who has what an earlier stream lacked.
+    pub fn on_plant_tried(&mut self, cargo: Cargo, problem: Option<&Problem>) {
+        if cargo != Cargo::Stream || problem.is_some_and(Problem::is_of_the_disk) {
+            self.rests.entry(cargo).and_modify(|rest| rest.is_at_a_plant = true);
+        }
     }
 
     /// A stream has ended without these tips, which are in order.
@@ -149,6 +152,19 @@ mod tests {
             rests.lack_of_packs(1).is_some()
         });
         assert_eq!(lacks, [true, true, false]);
+    }
+
+    #[test]
+    fn a_tablets_unsaved_stream_is_no_lag_behind_plants_until_the_disk_refuses_a_plants_stream() {
+        let failed = Problem::Deferred(Deferral { delay: Delay::DiskFailed, reason: String::new() });
+        let mut rests = Rests::default();
+        rests.on_download_ended(Cargo::Stream, Some(&failed), 0);
+        let lags = [Problem::deferred("a cause is missing"), failed].map(|problem| {
+            rests.on_download_ended(Cargo::Stream, Some(&problem), 10_000);
+            rests.on_plant_tried(Cargo::Stream, Some(&problem));
+            rests.lag_behind_plants(10_000).is_some()
+        });
+        assert_eq!(lags, [false, true]);
     }
 
     #[test]

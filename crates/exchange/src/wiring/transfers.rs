@@ -158,7 +158,7 @@ impl Exchange {
         if let Some((cargo, problem)) = trial {
             self.rests.on_download_ended(cargo, problem.as_ref(), self.node.now_ms());
             if is_from_a_plant {
-                self.rests.on_plant_tried(cargo);
+                self.rests.on_plant_tried(cargo, problem.as_ref());
             }
         }
         match purpose {
