@@ -230,6 +230,7 @@ For a first look, read these in order:
 - [What a tablet cannot know](what-a-tablet-cannot-know.md)
 - [Seeds that failed](seeds-that-still-fail.md)
 - [Seven seeds of `cb3e7c20`, and a second reading of the checkers](seven-seeds.md)
+- [A second reading of changed tests, and the last seeds](the-last-seeds.md)
 - [Checks that can fail](checks-that-can-fail.md)
 - [What the fixes of laws 5 cost](cost-of-the-fixes.md)
 

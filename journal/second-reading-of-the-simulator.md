@@ -89,7 +89,7 @@ The last sweeps were of builds with this round's work on photos, lanes and share
 | 458 from 830000000 and 850000000, plain and of `photos` and `sick` | None |
 | 1,221 from 840000000, plain and of thirteen themes | The two below. `beats` 840000014 took over 100 s and was not judged. |
 
-Both are open, and neither is a loss or a wrong answer:
+Neither is a loss or a wrong answer. Both were [traced and fixed later](the-last-seeds.md#three-old-seeds), and this is what was known at first:
 
 - `photos` 840000033: a plant whose disk had been sound for 21 s, and which was level, still said that it could not save other nodes' history, and refused a feed. Such a lack lapses only a minute after its last try, unless that chain or stream is saved. Which download it was is not traced.
 - `photos` 840000110: a carrier kept a shift that every plant had. The plants awaited the shift's photos, whose last copies had been wiped, and so never called the shift safe.

@@ -179,8 +179,9 @@ tuning! {
     era_retry_ms: 2_000, 200..=3_000;
     /// How long the next plant in line waits for an era to be written or attested, before it does that itself.
     era_turn_ms: 15_000, 500..=15_000;
-    /// For how long another plant's reading back of an era spares this one its own.
-    read_back_ms: 300_000, 0..=300_000;
+    /// For how long another plant's reading back of an era spares this one its own. Users are promised five minutes,
+    /// of which the last is left for the reading, the word's way and the drop.
+    read_back_ms: 240_000, 0..=240_000;
 
     // Thresholds, past which a plant works in another way. Low ones bring that on in a small fleet.
     /// A plant that is more ticks behind than this fetches them as one stream from one peer.

@@ -47,11 +47,11 @@ impl Copies {
         known.truncate(BRANCHES_MAX);
     }
 
-    /// The latest seal up to `tip` through which another plant has each photo that this one has. A photo that neither
-    /// has may be gone for good, and must not keep a carrier from letting go.
+    /// The latest seal up to `tip` through which another plant has each photo on this one's disk. Any other photo is
+    /// archived or may be gone for good, and must not keep a carrier from letting go. So the answer needs no block of an archive.
     pub fn through(&self, writer: WriterId, tip: Tip, held: &Snapshot) -> Option<Tip> {
         let is_on_branch = |copied: &&Copied| held.descends(writer, tip.max(copied.tip), tip.min(copied.tip)).is_yes();
-        let is_whole = |copied: &&Copied| copied.lacked.iter().all(|id| held.holds_photo(*id).is_no());
+        let is_whole = |copied: &&Copied| copied.lacked.iter().all(|id| held.stores_photo(*id).is_no());
         self.by_writer.get(&writer)?.iter().filter(is_on_branch).filter(is_whole).map(|it| tip.min(it.tip)).max()
     }
 }

@@ -40,6 +40,8 @@ pub(super) type ReadBacks = BTreeMap<Hash, BTreeMap<NodeId, BTreeMap<usize, u64>
 
 /// A plant's word of a read-back may take this long to arrive, together with the drop that goes by it. The longest outage fits.
 const WORD_MS: u64 = 60_000;
+/// Whatever the timers are, spec/assumptions.md lets no drop rest on an older read-back.
+const READ_BACK_MS_MAX: u64 = 300_000;
 /// A round that began before a plant was ready has ended within this long.
 const ROUND_MS: u64 = 3_000;
 
@@ -103,7 +105,8 @@ impl Checker {
     /// Whether another plant has lately read an object back from enough places, and enough still have it at its full size.
     fn may_take_a_word_for(&self, world: &World, plant: NodeId, (object, size_bytes): (Hash, u64)) -> bool {
         let (copies_min, read_back_ms) = (world.archiving(plant).copies_min, world.read_back_ms(plant));
-        let is_recent = |read_ms: &&u64| read_back_ms > 0 && world.now_ms() <= **read_ms + read_back_ms + WORD_MS;
+        let age_ms_max = READ_BACK_MS_MAX.min(read_back_ms + WORD_MS);
+        let is_recent = |read_ms: &&u64| read_back_ms > 0 && world.now_ms() <= **read_ms + age_ms_max;
         let mut readers = self.read_backs.get(&object).into_iter().flatten();
         readers.any(|(reader, places)| *reader != plant && places.values().filter(is_recent).count() >= copies_min)
             && copies(world, object, |bytes| bytes.len() as u64 == size_bytes) >= copies_min

@@ -746,8 +746,44 @@ fn a_shift_on_old_parts_needs_no_archive_and_no_page_at_any_plant() {
 }
 
 #[test]
+fn a_carrier_lets_go_of_a_dropped_shift_whose_photos_are_lost() {
+    let mut aged = Aged::new(256 << 10);
+    let Aged { world, plants: [plant, ..], tablet, .. } = &mut aged;
+    let (plant, writer, carrier) = (*plant, world.add_tablet("writer", &[]), world.add_tablet("carrier", &[]));
+    let photos = |numbers: std::ops::Range<u32>| {
+        let attachment = |number| format!(r#"{{"name":"a.jpg","type":"image/jpeg","base64":"{number:04}"}}"#);
+        let note = |number| format!(r#"{{"kind":"note","part":"A","text":"see","attachment":{}}}"#, attachment(number));
+        Vec::from_iter(numbers.map(note)).join("\n")
+    };
+    // So the eras have many photos, among which a plant would have to look for the lost ones.
+    world.record(*tablet, &photos(8..300)).unwrap();
+    world.sync(*tablet, plant).unwrap();
+    world.record(writer, &photos(0..8)).unwrap();
+    let carries = |world: &World| !world.replica(carrier).store().shelf().list().is_empty();
+    // A tablet that follows everything gets a shift before its photos.
+    let (whole, mut shift) = (world.add_tablet("whole", &[]), Vec::new());
+    world.set_work_list(whole, twinlaw_runtime::WorkList::All).unwrap();
+    world.begin_sync(writer, whole);
+    assert!(world.run_until(10_000, |world| world.read(whole, "A").is_ok()));
+    world.kill(writer);
+    world.sync(whole, carrier).unwrap();
+    assert!(carries(world));
+    twinlaw_runtime::write_suffix(world.replica(carrier), &Contents::Everything, &mut shift).unwrap();
+    world.import(plant, &shift).unwrap();
+    aged.age();
+    aged.world.options(plant).store.name_cache_bytes = 0;
+    aged.restart();
+    assert_eq!(aged.world.status(plant).unwrap().photos_missing, 8);
+    for _ in 0..3 {
+        aged.world.sync(carrier, plant).unwrap();
+        aged.world.run_for(FORGOTTEN_MS);
+    }
+    assert!(!carries(&aged.world));
+}
+
+#[test]
 fn plants_that_drop_the_same_eras_read_each_back_once() {
-    let [alone, shared] = [0, 300_000].map(|read_back_ms| {
+    let [alone, shared] = [0, 240_000].map(|read_back_ms| {
         let mut aged = Aged::new(0);
         aged.plants.iter().for_each(|plant| aged.world.config(*plant).tuning.read_back_ms = read_back_ms);
         aged.restart();
@@ -784,7 +820,7 @@ fn a_plant_that_takes_anothers_word_for_an_era_still_finds_a_missing_copy() {
 }
 
 #[test]
-fn a_plant_takes_anothers_word_for_an_era_for_five_minutes_at_most() {
+fn a_plant_takes_anothers_word_for_an_era_for_four_minutes_at_most() {
     let mut aged = Aged::new(0);
     let [first, _, late] = aged.plants;
     aged.world.config(late).archiving.budget_bytes += 256 << 10;
@@ -792,7 +828,7 @@ fn a_plant_takes_anothers_word_for_an_era_for_five_minutes_at_most() {
     aged.age();
     let floor = aged.world.replica(first).store().snapshot().floor().unwrap().1.clone();
     assert!(aged.world.status(late).unwrap().archive.unwrap().floor_era < floor.era());
-    aged.world.run_for(300_000);
+    aged.world.run_for(240_000 - FORGOTTEN_MS);
     let rotten = Vec::from_iter(floor.objects().map(|(object, _)| format!("objects/{object:.2}/{object}")));
     aged.world.places()[0].edit(|all| {
         let rot = |bytes: &mut bytes::Bytes| *bytes = bytes.iter().map(|byte| !byte).collect();
