@@ -40,9 +40,34 @@ Other work shared the cores, so the times are rough. The bytes were the same in 
 | On disk, bytes | 4.4 | 6.6 | 49.6 | 88.3 |
 
 **That is five times what we expected for a log:** 235 bytes a note, against 45 in a trial by hand. A part's 125 values fill a frame, and its note is compressed with them, apart from all other notes. So each note pays for the hash, the name, the options and the mark again.
-With two values a part, many notes share a frame and each takes 42 bytes, but the shift has twice the runs. To seal each lane's last note after all the rows should bring a log near 4.5 bytes. That was not tried.
+With two values a part, many notes share a frame and each takes 42 bytes, but the shift has twice the runs.
 
 `twinlaw fleet` writes its shifts without the loader, so the working day has no such notes, and a real one would send and store that much more.
+
+## Sealing the notes apart
+
+In a finalised fleet, a tablet now seals the notes that end their lanes after all other lanes' rows, so that the notes share frames. No entry changes, each lane keeps its order, and rows and notes are still in one suffix, which is admitted whole.
+
+These are three runs of `benchmark/file_shifts.py log sparse --tablets 3` with each build, side by side. The builds had no link-time optimisation, and the cores had about six runnable threads each. The times are processor time, and about twice those of a quiet machine.
+
+| for each value | a log | with all notes apart | two values a part | with all notes apart |
+| --- | --- | --- | --- | --- |
+| The tablet's plant, ns | 592, 672, 675 | 493, 594, 616 | 4,721, 4,192, 4,715 | 4,536, 4,284, 4,738 |
+| Another plant, ns | 517, 526, 723 | 447, 435, 558 | 3,661, 3,649, 2,951 | 3,642, 3,431, 3,346 |
+| Sent, bytes | 6.0 | 4.5 | 53.1 | 52.0 |
+| On disk, bytes | 6.5 | 5.0 | 88.1 | 87.0 |
+
+A log's notes now add a tenth to what it sends, where they added half.
+
+*Wrong guess: the notes break the stencils of short lanes.* With two values a part, setting them apart gained 2% of the bytes and no time that we could see. Such a shift pays for twice the runs, wherever those lie,
+and most of a note's bytes are its parent's id, which does not compress. And whoever reads such a lane would expand two full frames for one. **So a note is set apart only after 8 KiB of rows,** and short lanes are sealed as before.
+
+Reading a long lane now takes a second, small frame, which we did not time. Damage that parity cannot mend may take many notes and leave their rows, where it would have taken both from fewer parts.
+
+| option for short lanes, not built | why not |
+| --- | --- |
+| The note as the last entry of the rows' run, in a finalised fleet | It would remove the second run, which is nearly all of the cost. But loads, repeated calls and both verifiers take each entry of that run for a row. |
+| One note for the whole file, on a part of its own | A part's export would no longer name its file, and a recall by file would not find the part. |
 
 ## Left out
 

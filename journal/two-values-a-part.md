@@ -51,3 +51,5 @@ The bytes are exact, and the times are not a pair. **The target of 1,000 ns is m
 
 The profile is flat. SHA-256 takes 12%, page faults 9%, the index's probes 6% and the sort of the facts 4%. The probes are already asked for ahead.
 Each item is copied about eight times on its way to the store, which takes about 4%. We wrote a change that lends items instead, and left it out, since runs differ by more than it could gain.
+
+[Sealing the notes apart from the rows](original-files.md#sealing-the-notes-apart) made a log cheaper, and did nothing for this shape.

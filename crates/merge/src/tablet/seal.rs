@@ -7,13 +7,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Item, PLAIN_SCHEMA, Tip, Witness, WriterId, seal_suffix, unsealed_suffix};
+use twinlaw_history::{Item, PLAIN_SCHEMA, Run, Tip, Witness, WriterId, seal_suffix, unsealed_suffix};
+use twinlaw_laws::is_an_originals_mark;
 use twinlaw_replica::{Code, Result, Sealed};
 use twinlaw_store::Snapshot;
 
 /// The memo that holds the [weight](super::unsealed::Unsealed::weight_bytes) of the shift that is open. Idempotency keys'
 /// memos have longer names.
 const OPEN_WEIGHT: &[u8] = b"open weight";
+/// Beside fewer bytes of rows, a file's note shares its frame with other notes anyway, and a reader of its lane needs only that frame.
+const ROWS_APART_BYTES: usize = 8 << 10;
 
 /// Why a journal is sealed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -144,7 +147,7 @@ impl Tablet {
         let open_bytes = if open.is_some() { open_weight_bytes(&snapshot)? } else { 0 };
         // A branch that was left open must be the one that goes on, even if another life's is longer.
         let previous = open.or(*chain).or_else(|| self.best_own_tip(&snapshot));
-        let mut items = runs_to_seal(unsealed)?;
+        let mut items = runs_to_seal(unsealed, snapshot.is_finalised())?;
         let weight_bytes = open_bytes.saturating_add(unsealed.weight_bytes(items.iter().filter_map(Item::run)));
         let more = occasion == Occasion::Limit && weight_bytes < self.options.shift_bytes;
         let cited = items.iter().filter_map(Item::run).flat_map(|run| &run.summary().photos).map(|(id, _)| *id);
@@ -183,15 +186,23 @@ impl Tablet {
 }
 
 /// The stamps that end their lanes come last. They then share frames, and each frame has their credential only once.
-fn runs_to_seal(unsealed: &Unsealed) -> Result<Vec<Item>> {
-    let (mut items, mut stamps) = (Vec::new(), Vec::new());
+/// Just before them, if `are_notes_apart`, come the notes of original files that follow many rows. Those repeat a file's name and hash.
+/// Each lane's runs keep their order, and all are in one suffix, which is admitted whole.
+fn runs_to_seal(unsealed: &Unsealed, are_notes_apart: bool) -> Result<Vec<Item>> {
+    let (mut items, mut notes, mut stamps) = (Vec::new(), Vec::new(), Vec::new());
+    let is_a_note = |run: &Run| run.header().seen.iter().any(is_an_originals_mark);
     for lane in unsealed.lanes.values() {
         let runs = lane.runs()?;
         let plain = runs.iter().rposition(|run| run.schema() <= PLAIN_SCHEMA).map_or(0, |last| last + 1);
+        let rows = runs[..plain].iter().rposition(|run| !is_a_note(run)).map_or(0, |last| last + 1);
+        let rows_bytes = runs[..rows].iter().map(|run| run.bytes().len()).sum::<usize>();
+        let in_place = if are_notes_apart && rows_bytes >= ROWS_APART_BYTES { rows } else { plain };
         let mut runs = runs.into_iter().map(|run| Item::Run(Arc::unwrap_or_clone(run)));
-        items.extend(runs.by_ref().take(plain));
+        items.extend(runs.by_ref().take(in_place));
+        notes.extend(runs.by_ref().take(plain - in_place));
         stamps.extend(runs);
     }
+    items.append(&mut notes);
     items.append(&mut stamps);
     Ok(items)
 }

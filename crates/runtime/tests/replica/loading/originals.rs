@@ -83,3 +83,31 @@ fn json_lines_are_noted_only_if_they_are_kept_and_a_refused_file_never_is() {
     shop.load_as("b.csv", "Serial,Char,Value,Oddity\nB,C1,11.0,x y\n", &kept(Mode::Plain)).unwrap_err();
     assert!(shop.originals("B").is_empty() && shop.open_findings("B") == 1);
 }
+
+#[test]
+fn a_finalised_fleets_tablet_seals_the_notes_that_end_long_lanes_after_all_rows() {
+    for (is_finalised, expected) in [(false, "A a B b B b C c D d"), (true, "A B b B C c D a b d")] {
+        let shop = Shop::new();
+        is_finalised.then(|| shop.finalise());
+        let parts = [("A", 400), ("B", 400), ("C", 2), ("D", 400)];
+        let rows = parts.iter().flat_map(|(part, count)| (0..*count).map(move |it| format!("{part},C{it},10.01")));
+        let loaded = shop.load_as("a.csv", &text(VALUES, &Vec::from_iter(rows).join(";")), &Load::default());
+        let mut ids = loaded.unwrap().recorded.ids.into_iter();
+        let later = shop.load_as("b.csv", &text(VALUES, "B,D1,5"), &Load::default()).unwrap().recorded.ids;
+        let tip = shop.tablet.as_tablet().seal(Vec::new()).unwrap().unwrap().tip;
+        let held = shop.tablet.store().snapshot();
+        let (writer, _) = held.all_tips().find(|(_, tips)| tips.contains(&tip)).unwrap();
+        let pack = twinlaw_history::Pack::parse(held.pack(writer, tip).unwrap().unwrap().bytes, held.fleet());
+        let items = pack.unwrap().items().unwrap();
+        let runs = items.iter().filter_map(|item| item.run()).map(|run| {
+            let is_a_note = run.header().seen.iter().any(twinlaw_laws::is_an_originals_mark);
+            if is_a_note { run.part().to_lowercase() } else { run.part().to_owned() }
+        });
+        assert_eq!(Vec::from_iter(runs).join(" "), expected);
+        for (part, count) in parts {
+            let mut loads = vec![Vec::from_iter(ids.by_ref().take(count))];
+            loads.extend((part == "B").then(|| later.clone()));
+            assert_eq!(Vec::from_iter(shop.originals(part).into_iter().map(|it| it.ids)), loads);
+        }
+    }
+}
