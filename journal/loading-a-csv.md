@@ -52,3 +52,32 @@ The goal needs the reader to hand drafts to the tablet without JSON between them
 
 A later profile, on busy cores, found one hot spot in the command: about 6% is in 175,000 comparisons of no bytes, which this machine's `memcmp` seems to take a microsecond for. They come from `ends_with`, a search for a pattern, and `Times::add`.
 That and parsing on several threads might gain a tenth, and neither was tried. The target is still missed.
+
+## A second pass
+
+*Wrong guess: those comparisons were of no bytes.* With call stacks, most of them came from the maps of short texts. The compiler had turned the derived comparison of a key's five words into one call of `memcmp`.
+
+The changes were timed only together. The shares are from one profile before them.
+
+| change | share of the command that it addresses |
+| --- | --- |
+| Short texts are compared word by word | 6% |
+| A set of fields that a recent row had is not named, checked and written again | 9% |
+| A row refers to its fields' JSON, and does not copy it | 2% |
+| The file and the request each get their room at once | 2% |
+| The tablet leaves new drafts where they are | 2% of the tablet |
+
+`benchmark/loading.py` ran with both builds side by side. They had no link-time optimisation, and the cores had about seven runnable threads each.
+
+| seconds of processor time: median and range | before | after |
+| --- | --- | --- |
+| A log, in the command, six runs | 2.14 (1.60 to 2.17) | 1.70 (1.54 to 1.81) |
+| The same in the tablet | 1.36 (1.15 to 1.53) | 1.43 (1.29 to 1.49) |
+| Two values on each part, in the command, three runs | 2.32 (2.24 to 2.37) | 2.18 (2.04 to 2.30) |
+| Q-DAS, in the command, three runs | 1.40 (1.35 to 1.41) | 1.31 (1.06 to 1.46) |
+
+So the command takes a fifth less for a log, and the whole load a tenth less. One pair of the six showed no gain, and the tablet shows none. **The target is still missed.**
+For 80 files of the benchmark's shapes, most with damaged bytes, a dry run printed the same patches and errors before and after.
+
+What is left is flat. The command reads the file three times, and the two surveys take 10%. Dates take 10%, limits 8% and page faults 10%. In the tablet, staging takes 27%, comparing 20% and parsing 18%.
+The two work one after the other, since a file's last line can change what its first means.

@@ -49,7 +49,7 @@ pub(crate) type Fields = BTreeMap<String, String>;
 pub(crate) type Usual = (&'static str, usize);
 
 /// A text that a file gives for a value.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Kept {
     /// What the file calls it, and so does `--ignore`.
     pub title: Rc<str>,

@@ -27,6 +27,9 @@ pub(crate) const NOT_MEASURED: &str = "not-measured";
 
 /// The room that a call to a node leaves for fields, beside the rest of the patches.
 const MAX_KEPT_BYTES: usize = MAX_JSON_LINES_BYTES - MAX_FILE_BYTES;
+/// So many sets of fields are remembered at once, each of up to so many texts.
+const KNOWN_SETS_MAX: usize = 1_024;
+const KNOWN_TEXTS_MAX: usize = 32;
 
 /// Where a result stands in the file, and what the file says it is about.
 #[derive(Default, Clone, Copy)]
@@ -111,19 +114,25 @@ struct Row {
     part: usize,
     /// The patch's other fields as JSON, without braces.
     fields: String,
+    /// What it belongs to, which follows those.
+    kept: Option<FieldsId>,
     has_a_gauge: bool,
 }
 
 impl Row {
+    fn new(line: usize, kind: &'static str, part: usize, fields: String) -> Self {
+        Row { line, kind, part, fields, kept: None, has_a_gauge: false }
+    }
+
     /// `local` is a time that does not give its own offset.
     fn write(
         &self,
         out: &mut String,
-        parts: &[String],
+        (parts, kept): (&[String], &str),
         [at, until]: [Option<&str>; 2],
         (file, local): (&str, Option<&str>),
     ) {
-        out.extend(["{\"kind\":\"", self.kind, "\",\"part\":", &parts[self.part], ",", &self.fields]);
+        out.extend(["{\"kind\":\"", self.kind, "\",\"part\":", &parts[self.part], ",", &self.fields, kept]);
         out.extend(at.into_iter().flat_map(|at| [",\"at\":\"", at, "\""]));
         out.extend(until.filter(|_| self.has_a_gauge).into_iter().flat_map(|until| [",\"until\":\"", until, "\""]));
         let line = self.line.to_string();
@@ -168,6 +177,8 @@ pub(crate) struct Sheet<'a> {
     size_bytes: usize,
     /// The JSON of each [`FieldsId`], with its key. Beside it is what a recall may seek, each with whether the JSON has it.
     kept: Vec<(String, Vec<(Mark, bool)>)>,
+    /// What [`Sheet::keep`] has made of recent sets of texts. A file's parts mostly repeat those of the part before.
+    known: HashMap<Vec<Kept>, Option<FieldsId>>,
     sought: Sought,
     /// How much of the patches is their fields. A file may state once what each patch then repeats.
     kept_bytes: usize,
@@ -202,6 +213,7 @@ impl<'a> Sheet<'a> {
             empties: Vec::new(),
             size_bytes,
             kept: Vec::new(),
+            known: HashMap::default(),
             sought: Sought::default(),
             kept_bytes: 0,
             taken_bytes: 0,
@@ -211,16 +223,32 @@ impl<'a> Sheet<'a> {
     /// Takes what the file says that some patches belong to.
     pub fn keep(&mut self, line: usize, all: impl IntoIterator<Item = Kept>) -> Result<Option<FieldsId>, Error> {
         let all = Vec::from_iter(all);
+        let id = match self.known.get(&all) {
+            Some(&id) => id,
+            None if all.len() > KNOWN_TEXTS_MAX => self.add_fields(line, all)?,
+            None => {
+                let id = self.add_fields(line, all.clone())?;
+                if self.known.len() == KNOWN_SETS_MAX {
+                    self.known.clear();
+                }
+                self.known.insert(all, id);
+                id
+            }
+        };
+        self.taken_bytes += id.map_or(0, |id| self.kept[id.0].0.len());
+        if self.taken_bytes > MAX_KEPT_BYTES {
+            return Err(too_large(line, MAX_JSON_LINES_BYTES));
+        }
+        Ok(id)
+    }
+
+    fn add_fields(&mut self, line: usize, all: Vec<Kept>) -> Result<Option<FieldsId>, Error> {
         let sought = kept::sought(&all, self.options).map_err(|cause| Error::at(line, cause))?;
         let fields = kept::named_fields(all).map_err(|cause| Error::at(line, cause))?;
         if fields.is_empty() {
             return Ok(None);
         }
         let text = [",\"fields\":", &json(&fields)].concat();
-        self.taken_bytes += text.len();
-        if self.taken_bytes > MAX_KEPT_BYTES {
-            return Err(too_large(line, MAX_JSON_LINES_BYTES));
-        }
         let placed = |mark: Mark| {
             let is_a_field = fields.get(mark.0).is_some_and(|kept| kept.text == mark.1);
             (mark, is_a_field)
@@ -335,7 +363,7 @@ impl<'a> Sheet<'a> {
         for ((line, part, (name, text)), when) in std::mem::take(&mut self.sought).left_over() {
             let note =
                 serde_json::json!({"text": format!("the file gives the {name} {text}"), "fields": {name: &*text}});
-            self.notes.push((Row { line, kind: "note", part, fields: fields(&note), has_a_gauge: false }, when, None));
+            self.notes.push((Row::new(line, "note", part, fields(&note)), when, None));
         }
     }
 
@@ -353,7 +381,7 @@ impl<'a> Sheet<'a> {
             if self.measured.contains(&(part, self.names.of(&characteristic))) {
                 self.warnings.at(line, format_args!("flagged as {NOT_MEASURED}: {text}"));
                 let fields = flag_fields(NOT_MEASURED, Some(&characteristic), &text);
-                self.rows.push((Row { line, kind: "flag", part, fields, has_a_gauge: false }, None, None));
+                self.rows.push((Row::new(line, "flag", part, fields), None, None));
             } else {
                 self.warnings.at(line, format_args!("{text}, and is not recorded"));
             }
@@ -416,9 +444,7 @@ impl<'a> Sheet<'a> {
         origin.by.inspect(|by| fields.extend([",\"by\":", &json(by)]));
         self.size_bytes += fields.len() + origin.serial.map_or(0, str::len);
         self.seek(origin, part, true);
-        let kept = origin.fields.map_or("", |id| &self.kept[id.0].0);
-        fields += kept;
-        self.kept_bytes += kept.len();
+        self.kept_bytes += origin.fields.map_or(0, |id| self.kept[id.0].0.len());
         if self.size_bytes > MAX_FILE_BYTES {
             return Err(too_large(origin.line, MAX_FILE_BYTES));
         }
@@ -426,7 +452,7 @@ impl<'a> Sheet<'a> {
             return Err(too_large(origin.line, MAX_JSON_LINES_BYTES));
         }
         let number = self.number.filter(|_| kind == "measure");
-        self.rows.push((Row { line: origin.line, kind, part, fields, has_a_gauge: false }, origin.when, number));
+        self.rows.push((Row { kept: origin.fields, ..Row::new(origin.line, kind, part, fields) }, origin.when, number));
         Ok(())
     }
 
@@ -462,7 +488,8 @@ impl<'a> Sheet<'a> {
             check_names(row.line, [local])?;
             // A value with no `at` would count as measured just now.
             let at = dated.and_then(|it| it.at.as_deref()).or((row.kind == "measure").then_some("unknown"));
-            row.write(&mut out, &parts, [at, dated.and_then(|it| it.until.as_deref())], (file, local));
+            let kept = row.kept.map_or("", |id| &self.kept[id.0].0);
+            row.write(&mut out, (&parts, kept), [at, dated.and_then(|it| it.until.as_deref())], (file, local));
             if out.len() > MAX_FILE_BYTES + self.kept_bytes {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }

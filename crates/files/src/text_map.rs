@@ -1,11 +1,28 @@
 //! Maps by text, for the millions of look-ups that a long file takes.
 
 use foldhash::HashMap;
+use std::hash::{Hash, Hasher};
 use std::num::NonZeroU32;
 
 /// A text of up to 32 bytes, as its first and last bytes and its length. It takes no memory of its own, and no call to compare.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Eq)]
 struct ShortText(u64, u64, u64, u64, u8);
+
+/// The derived comparison becomes a call of `memcmp`, which stalls on words that have just been stored.
+impl PartialEq for ShortText {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        let words = (self.0 ^ other.0) | (self.1 ^ other.1) | (self.2 ^ other.2) | (self.3 ^ other.3);
+        words | u64::from(self.4 ^ other.4) == 0
+    }
+}
+
+impl Hash for ShortText {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.0, self.1, self.2, self.3, self.4).hash(state);
+    }
+}
 
 impl ShortText {
     #[inline]
@@ -84,6 +101,8 @@ fn texts_that_differ_in_one_byte_or_in_length_get_numbers_of_their_own() {
     let with_b =
         |len: usize| (0..=len).map(move |b| String::from_iter((0..len).map(|at| if at == b { 'b' } else { '\0' })));
     let (texts, mut numbers) = (Vec::from_iter((0..40).flat_map(with_b)), TextNumbers::default());
+    let short = Vec::from_iter(texts.iter().filter_map(|text| ShortText::of(text)));
+    assert!(short.iter().all(|one| short.iter().filter(|other| *other == one).count() == 1));
     for _ in 0..2 {
         assert!(texts.iter().map(|text| numbers.of(text).0.get()).eq(1..=texts.len() as u32));
     }

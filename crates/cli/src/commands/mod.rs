@@ -116,7 +116,8 @@ fn open_input(path: &Path) -> std::io::Result<Box<dyn Read>> {
 /// A whole file, or standard input for `-`.
 fn read_input(path: &Path) -> Result<Vec<u8>> {
     let reading = || {
-        let mut bytes = Vec::new();
+        let size_bytes = path.metadata().map_or(0, |it| it.len().min(MAX_JSON_LINES_BYTES as u64));
+        let mut bytes = Vec::with_capacity(size_bytes as usize);
         open_input(path)?.take(MAX_JSON_LINES_BYTES as u64 + 1).read_to_end(&mut bytes)?;
         ensure!(bytes.len() <= MAX_JSON_LINES_BYTES, "it is past the limit of {} MiB", MAX_JSON_LINES_BYTES >> 20);
         Ok(bytes)

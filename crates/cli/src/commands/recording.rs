@@ -188,7 +188,7 @@ fn describe(loaded: &Value) -> Vec<String> {
 /// A tablet of an earlier release refuses the file's hash, and takes the file without.
 fn save(node: &Client, patches: &Patches, load: &Load) -> Result<Answer> {
     let (outline, json) = (serde_json::to_string(&patches.outline)?, serde_json::to_string(load)?);
-    let body = format!("{{\"outline\":{outline},\"load\":{json}}}\n{}", patches.json_lines);
+    let body = ["{\"outline\":", &outline, ",\"load\":", &json, "}\n", &patches.json_lines].concat();
     let request = node.request(Method::POST, "/v1/converted-files").header("Content-Type", "application/jsonl");
     let is_too_old =
         |problem: &Problem| problem.code == "bad-input" && problem.detail.contains("unknown field `original`");

@@ -590,8 +590,8 @@ impl Transaction<'_> {
         let mut is_old = vec![false; drafts.len()];
         found.old.iter().for_each(|index| is_old[*index] = true);
         let mut is_old = is_old.into_iter();
-        let (old, new): (Vec<_>, Vec<_>) = drafts.into_iter().partition(|_| is_old.next() == Some(true));
-        Ok((new, old))
+        let old = drafts.extract_if(.., |_| is_old.next() == Some(true)).collect();
+        Ok((drafts, old))
     }
 }
 
