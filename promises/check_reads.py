@@ -161,6 +161,15 @@ def deep_again(judge: Judge) -> None:
         judge.demand("P2 one hash", call["named"] == due["named"], f"{place(call)} and {place(due)}")
 
 
+def may_be_unnoted(judge: Judge, stale: Json, given: float) -> bool:
+    """spec/api.md: a plant that drops history has no note of an old release's cursor, nor of one from just before an early crash."""
+    starts = [it for it in judge.record.of("start") if it["node"] == stale["node"] and it["t"] < stale["t1"]]
+    ends = (it for it in judge.record.of("end") if it["node"] == stale["node"] and given < it["t1"] < stale["t1"])
+    was_old = any(it["is_old"] for it in starts[max(0, sum(it["t"] < given for it in starts) - 1) :])
+    has_no_note = any(was_old or it.get("exit") != 0 for it in ends) and given < judge.finalised_by
+    return stale["node"].startswith("plant") and judge.has_archives and has_no_note
+
+
 def pages(judge: Judge) -> None:
     for paged in judge.record.of("paged"):
         if state := judge.state(paged["part"], paged["basis"]):
@@ -205,5 +214,5 @@ def pages(judge: Judge) -> None:
         given = max((time for time in pages if time < stale["t0"]), default=0)
         is_cut = any(given < cut["t"] < stale["t1"] for cut in judge.losses.cuts(stale["node"]))
         told = f"{place(stale)}: a sound cursor was refused"
-        is_due = stale["life"] != stale["cursor_life"] or is_cut
+        is_due = stale["life"] != stale["cursor_life"] or is_cut or may_be_unnoted(judge, stale, given)
         judge.demand("feed", is_due, told)

@@ -49,7 +49,9 @@ class Story:
         self.call("end", node, time, 0.01, **({"gently": False, "patience_s": 2} | fields))
 
     def start(self, node: str, time: float, is_alone: bool = False) -> None:
-        self.add("start", node=node, life=self.life(node, time), t=LATE + time, is_alone=is_alone, peers=[])
+        self.add(
+            "start", node=node, life=self.life(node, time), t=LATE + time, is_alone=is_alone, is_old=False, peers=[]
+        )
         self.add("serving", node=node, t=LATE + time)
 
     def restart(self, node: str, time: float) -> None:
@@ -756,10 +758,48 @@ def a_cursor_is_taken_after_a_leap_without_what_it_showed(story: Story, wrong: b
     story.read("plant-0", 5, "STORY/1", None)
 
 
+def give_archives(story: Story) -> None:
+    status = story.judge.rest["statuses"][0]
+    status["archive"] = status.get("archive") or {"floor_era": 1, "store_bytes": 0, "budget_bytes": 1, "stalled": None}
+    status.setdefault("photos_unarchived", 0)
+
+
+def finalise(story: Story, time: float) -> None:
+    story.record.events["finalising"] = []
+    story.call("finalising", "", time - 1, exit=0, old=[])
+    story.call("barrier", "", time - 0.1, held=True, whole=True, healed=LATE + time - 0.5)
+
+
+@breaks("feed")
+def a_crash_in_a_finalised_fleet_costs_a_cursor(story: Story, wrong: bool) -> None:
+    give_archives(story)
+    finalise(story, 1 if wrong else 9)
+    story.call("changes", "plant-0", 2, changes=[])
+    story.restart("plant-0", 3)
+    story.call("stale", "plant-0", 4, cursor_life=story.life("plant-0", 4))
+    story.call("changes", "plant-0", 5, changes=[])
+
+
+@breaks("an archived photo is not denied")
+def a_plant_with_the_decree_denies_a_photo(story: Story, wrong: bool) -> None:
+    finalise(story, 1 if wrong else 9)
+    story.call("photos-archived", "plant-1", 2, photos=["77"])
+    story.call("photo", "plant-0", 3, photo="77", code=404)
+
+
+@breaks("each archive has each photo")
+def a_photo_from_after_the_decree_has_no_file(story: Story, wrong: bool) -> None:
+    finalise(story, 1 if wrong else 9)
+    story.shift(OFFLINE, 2, "STORY/1", photo="77")
+    photos = story.judge.finals("plant")[0]["photos"]
+    story.add("photo-folder", place="archive-0", sound=list(photos))
+    photos["77"] = "77"
+
+
 @breaks("needs no archive")
 def a_streamed_hold_stalls_behind_a_line_that_did_not(story: Story, wrong: bool) -> None:
-    status, refused = story.judge.rest["statuses"][0], {"answer": None, "code": 503, "problem": "archive-stalled"}
-    status["archive"] = status.get("archive") or {"floor_era": 1, "store_bytes": 0, "budget_bytes": 1, "stalled": None}
+    give_archives(story)
+    refused = {"answer": None, "code": 503, "problem": "archive-stalled"}
     story.order("plant-0", 0, RELEASE).update(refused | ({"problem": "busy"} if wrong else {}))
     story.order("plant-0", 0).update(refused, is_behind_a_refusal=True)
 
