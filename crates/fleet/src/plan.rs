@@ -32,6 +32,10 @@ pub struct Checking {
     /// How long after the last shift change requests may still be open. The run then fails, and reports [default: 600]
     #[arg(long)]
     pub overtime_s: Option<u32>,
+    /// This long after the last shift change, give up each order that no plant has taken. The run then fails, but is read back
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub give_up_s: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use twinlaw_history::PhotoId;
 
 use super::http::{Client, Response};
@@ -110,6 +110,11 @@ pub struct Answer {
     pub out_of_touch: bool,
 }
 
+/// A request was never sent, or was only ever refused as busy. So the node has not taken it.
+#[derive(Debug, thiserror::Error)]
+#[error("given up")]
+pub struct GivenUp;
+
 #[derive(Deserialize)]
 pub struct HeldPhotos {
     pub held: BTreeSet<PhotoId>,
@@ -146,7 +151,8 @@ impl Api {
 
     /// One try, as a balancer makes.
     pub async fn is_healthy(&self) -> bool {
-        let answer = timeout(self.patience, self.spare.send("GET", "/health", "", &[])).await;
+        let ask = async { self.spare.send(self.spare.room().await, "GET", "/health", "", &[]).await };
+        let answer = timeout(self.patience, ask).await;
         matches!(answer, Ok(Ok(Response { status: 200, .. })))
     }
 
@@ -169,11 +175,13 @@ impl Api {
     }
 
     pub async fn order(&self, body: String) -> Result<Receipt> {
-        Ok(self.order_with_tries(body).await?.0)
+        Ok(self.order_with_tries(body, None).await?.0)
     }
 
-    pub async fn order_with_tries(&self, body: String) -> Result<(Receipt, Answer)> {
-        let answer = self.call("POST", ORDERS, None, body.into()).await?;
+    /// From `give_up_at` on, it fails with [`GivenUp`], unless the node may have taken the order.
+    pub async fn order_with_tries(&self, body: String, give_up_at: Option<Instant>) -> Result<(Receipt, Answer)> {
+        let body = Bytes::from(body);
+        let answer = self.call_with("POST", ORDERS, None, give_up_at, |_| body.clone()).await?;
         Ok((self.parse(&answer.body)?, answer))
     }
 
@@ -194,7 +202,7 @@ impl Api {
     /// Tries until a sync succeeds. `body` is given the number of tries that failed.
     pub async fn sync_any(&self, body: impl Fn(u32) -> serde_json::Value) -> Result<(Exchange, Answer)> {
         let body = |retries: u32| body(retries).to_string().into();
-        let answer = self.call_with("POST", SYNC, None, body).await?;
+        let answer = self.call_with("POST", SYNC, None, None, body).await?;
         Ok((self.parse(&answer.body)?, answer))
     }
 
@@ -235,7 +243,7 @@ impl Api {
     /// Sends a request until it succeeds or patience runs out. Every request here is safe to repeat. A node may be
     /// busy, full, catching up or out of reach of its peer; any other error, but an unknown part, ends the run.
     async fn call(&self, method: &str, path: &str, key: Option<&str>, body: Bytes) -> Result<Answer> {
-        self.call_with(method, path, key, |_| body.clone()).await
+        self.call_with(method, path, key, None, |_| body.clone()).await
     }
 
     /// `body` is given the number of tries that have failed.
@@ -244,6 +252,7 @@ impl Api {
         method: &str,
         path: &str,
         key: Option<&str>,
+        mut give_up_at: Option<Instant>,
         body: impl Fn(u32) -> Bytes,
     ) -> Result<Answer> {
         let headers = match key {
@@ -260,7 +269,10 @@ impl Api {
             loop {
                 let (sent_at, mut advised) = (Instant::now(), Duration::ZERO);
                 let sent = body(retries);
-                match self.client.send(method, path, &headers, &sent).await {
+                let room = unless_given_up(give_up_at, self.client.room()).await?;
+                let outcome = self.client.send(room, method, path, &headers, &sent).await;
+                give_up_at = give_up_at.filter(|_| outcome.as_ref().is_ok_and(is_refused_as_busy));
+                match outcome {
                     Ok(Response { status, body: answer, retry_after }) => {
                         let may_be_unknown = method == "GET" || [KNOWN, FOUND, HELD_PHOTOS].contains(&path);
                         if (200..300).contains(&status) || (status == 404 && may_be_unknown) {
@@ -285,7 +297,7 @@ impl Api {
                     }
                     Err(error) => last = format!("{error:#}").into(),
                 }
-                sleep(pause.max(advised)).await;
+                unless_given_up(give_up_at, sleep(pause.max(advised))).await?;
                 (pause, retries) = (RETRY_PAUSE_MAX.min(pause * 2), retries + 1);
             }
         };
@@ -299,6 +311,17 @@ impl Api {
         };
         let outcome = outcome.unwrap_or_else(|_| Err(anyhow!("no success in {:?}: {last}", self.patience)));
         outcome.with_context(|| format!("{method} {path} at {}", self.node))
+    }
+}
+
+fn is_refused_as_busy(response: &Response) -> bool {
+    response.status == 503 && serde_json::from_slice::<Problem>(&response.body).is_ok_and(|it| it.code == "busy")
+}
+
+async fn unless_given_up<T>(give_up_at: Option<Instant>, wait: impl Future<Output = T>) -> Result<T, GivenUp> {
+    match give_up_at {
+        Some(give_up_at) => timeout_at(give_up_at, wait).await.map_err(|_| GivenUp),
+        None => Ok(wait.await),
     }
 }
 
@@ -333,10 +356,33 @@ mod tests {
                 }
                 asked_at[1] - asked_at[0]
             };
-            let (answered, pause) = tokio::join!(api.order_with_tries("{}".into()), node);
+            let (answered, pause) = tokio::join!(api.order_with_tries("{}".into(), None), node);
             let (_, answer) = answered.unwrap();
             assert_eq!((answer.refused, answer.out_of_touch), expected);
             assert!(pause >= Duration::from_secs(1));
+        }
+    }
+
+    #[tokio::test]
+    async fn an_order_is_given_up_only_if_its_plant_cannot_have_taken_it() {
+        let receipt =
+            r#"{"order":"1","verdict":"accepted","copies":2,"sites":2,"waited":false,"waited_for_touch":false}"#;
+        let (busy, in_doubt) = ((503, r#"{"code":"busy"}"#), (503, r#"{"code":"too-few-copies"}"#));
+        for (answers, is_given_up) in [(vec![busy], true), (vec![in_doubt, busy, (200, receipt)], false)] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            let api = Api::new(Node::Plant(0), address, "t", Duration::from_secs(600));
+            let advice = if is_given_up { "retry-after: 300\r\n" } else { "" };
+            let node = async {
+                let (mut socket, _) = listener.accept().await.unwrap();
+                for (status, body) in answers {
+                    assert!(socket.read(&mut [0; 1_000]).await.unwrap() > 0);
+                    let head = format!("HTTP/1.1 {status} X\r\n{advice}content-length: {}\r\n\r\n", body.len());
+                    socket.write_all((head + body).as_bytes()).await.unwrap();
+                }
+            };
+            let (outcome, ()) = tokio::join!(api.order_with_tries("{}".into(), Some(Instant::now())), node);
+            assert_eq!(outcome.err().map(|error| error.is::<GivenUp>()), is_given_up.then_some(true));
         }
     }
 }

@@ -25,8 +25,13 @@ impl Clock {
 
     pub async fn until(self, due_us: i64) {
         if due_us > self.now_us() {
-            tokio::time::sleep_until(self.read_at + micros(due_us - self.read_us)).await;
+            tokio::time::sleep_until(self.instant(due_us)).await;
         }
+    }
+
+    /// A time that had passed when the clock was read counts as that moment.
+    pub fn instant(self, due_us: i64) -> Instant {
+        self.read_at + micros(due_us - self.read_us)
     }
 }
 

@@ -10,7 +10,7 @@ use httparse::Status::Complete;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Connections kept open between requests. A slow plant answers hundreds of orders at once, and should not then have to
 /// accept as many connections again.
@@ -49,9 +49,20 @@ impl Client {
         self.idle.lock().clear();
     }
 
+    /// Waits until one more request may be in flight.
+    pub async fn room(&self) -> SemaphorePermit<'_> {
+        self.room.acquire().await.expect("the room is never closed")
+    }
+
     /// Each line of `headers` ends in CRLF. A call that fails, or is dropped, closes its connection.
-    pub async fn send(&self, method: &str, path: &str, headers: &str, body: &[u8]) -> Result<Response> {
-        let _room = self.room.acquire().await?;
+    pub async fn send(
+        &self,
+        _room: SemaphorePermit<'_>,
+        method: &str,
+        path: &str,
+        headers: &str,
+        body: &[u8],
+    ) -> Result<Response> {
         let host = self.address().context("the node is down")?;
         let idle = self.idle.lock().pop();
         let mut connection = match idle {

@@ -183,7 +183,9 @@ async fn inspect_plant(share: &Arc<Share>, plant: u32, touched: &[Part]) -> Resu
 
 async fn inspect_part(share: &Arc<Share>, api: &Api, part: Part) -> Result<(Part, Tally, Trail)> {
     let (Some(bytes), Some(trail)) = (api.reading(part, "").await?, api.trail(part).await?) else {
-        if !share.last_orders.1.contains(&part) {
+        // Only orders write to an assembly. If one of those was answered, the tallies miss it.
+        let may_be_given_up = share.plan.checking.give_up_s.is_some() && matches!(part, Part::Assembly(_));
+        if !may_be_given_up && !share.last_orders.1.contains(&part) {
             share.wrong(format!("{} does not know {part}", api.node));
         }
         return Ok((part, Tally::default(), Trail::default()));

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
-use super::api::Api;
+use super::api::{Api, GivenUp};
 use super::clock::{Clock, elapsed_us, micros};
 use super::{Share, ageing, destruction, inspect, usage};
 use crate::records::{Answered, Histogram, Record, Tally};
@@ -48,7 +48,8 @@ async fn play_shifts(share: &Share, clock: Clock, plant: u32) -> Result<()> {
         Record::Seen { plant: at, part, .. } if *at == plant => Some(*part),
         _ => None,
     });
-    let plant = Plant { share, probes: api.for_probes(), api, clock, number: plant, answered, seen };
+    let began_us = clock.now_us();
+    let plant = Plant { share, probes: api.for_probes(), api, clock, number: plant, began_us, answered, seen };
     clock.until(-200_000).await;
     if !share.has_record(|record| matches!(record, Record::Sized { plant: at, .. } if *at == plant.number)) {
         record_size(share, plant.number, false).await?;
@@ -95,6 +96,8 @@ struct Plant<'a> {
     probes: Api,
     clock: Clock,
     number: u32,
+    /// An earlier try of this run may have sent the orders that were due before this.
+    began_us: i64,
     /// The keys of the orders, and the watched parts, that an earlier try of this run has recorded.
     answered: HashSet<String>,
     seen: HashSet<Part>,
@@ -149,7 +152,14 @@ impl Plant<'_> {
         let stand_in = self.share.stand_in_for(self.number, order.due_us as u32);
         let other = stand_in.map(|plant| self.share.api(Node::Plant(plant)));
         let api = other.as_ref().unwrap_or(if is_probe { &self.probes } else { &self.api });
-        let (receipt, mut answer) = api.order_with_tries(body).await?;
+        let overtime_s = self.share.plan.checking.give_up_s.filter(|_| !is_probe && order.due_us > self.began_us);
+        let give_up_us = overtime_s.map(|seconds| self.share.workload.end_us() + i64::from(seconds) * 1_000_000);
+        let (receipt, mut answer) = match api.order_with_tries(body, give_up_us.map(|us| self.clock.instant(us))).await
+        {
+            // The report finds it unanswered, and no trail may have it.
+            Err(error) if error.is::<GivenUp>() => return Ok(()),
+            outcome => outcome?,
+        };
         answer.refused |= answer.retries > 0 && self.share.plan.rig.upgrade_from.is_some();
         let delay_us = self.clock.now_us() - order.due_us;
         let (kind, accepted) = (order.steps[0].action.kind(), receipt.verdict == "accepted");
