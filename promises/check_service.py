@@ -35,6 +35,18 @@ CODES = {
 }
 
 
+def is_on_its_way(judge: Judge, error: Json) -> bool:
+    """spec/photos.md: a plant that finds no copy of a photo answers 503 if any archive fails. No plant need have had this one."""
+    record, time = judge.record, error["t0"]
+    photo = next((it["photo"] for it in record.of("photo") if (it["node"], it["t0"]) == (error["node"], time)), "")
+    takings = [it for it in record.of("record") if any(patch.get("photo") == photo for patch in it["patches"])]
+    proofs = [it for it in record.answered("photo") if it["photo"] == photo]
+    proofs += [it for it in record.of("photos-archived") if photo in it["photos"]]
+    syncs = (sync for taking in takings for sync in judge.losses.after(taking, judge.losses.syncs))
+    proofs += [sync for sync in syncs if sync["peer"].startswith("plant")]
+    return bool(takings) and all(time < it["t1"] for it in proofs)
+
+
 def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]], demanding: set[tuple[str, float]]) -> bool:
     def befell(kind: str) -> bool:
         faults = (fault for fault in judge.losses.of(kind) if fault["node"] == error["node"])
@@ -69,6 +81,10 @@ def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]], deman
             return any(it["t0"] < error["t1"] for it in recalls)
         case "damaged":
             return befell("flip") or any(f["node"] == error["node"] for f in judge.losses.of("wide"))
+        case "archive-stalled" if (
+            call == "photo" and judge.losses.archive_faults(error) and is_on_its_way(judge, error)
+        ):
+            return True
         case "archive-stalled":
             return judge.losses.archives_failed(error) or judge.losses.doubts_an_archive(error)
         case "forbidden":

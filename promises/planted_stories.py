@@ -796,6 +796,18 @@ def a_photo_from_after_the_decree_has_no_file(story: Story, wrong: bool) -> None
     photos["77"] = "77"
 
 
+@breaks("errors have a cause")
+def one_archive_stalls_a_photo_that_was_delivered(story: Story, wrong: bool) -> None:
+    story.record.events["archive-command"] = [{"verb": "mend", "t": LATE}]  # Nothing has rotted since.
+    story.record.events["error"] = []
+    story.call("barrier", "", -9, held=True, whole=True, healed=LATE - 9)  # No plant is new.
+    story.fault("archive-gone", 0, 9, places=["archive-0"])
+    story.shift(OFFLINE, 1, "STORY/1", photo="77")
+    story.sync(OFFLINE, 2 if wrong else 4)
+    story.call("photo", "plant-0", 3, photo="77", code=503)
+    story.error("plant-0", 3, "archive-stalled", "/v1/photo")
+
+
 @breaks("needs no archive")
 def a_streamed_hold_stalls_behind_a_line_that_did_not(story: Story, wrong: bool) -> None:
     give_archives(story)
