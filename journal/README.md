@@ -67,6 +67,7 @@ For a first look, read these in order:
 - [Eras in one pass, and archive format 3](eras-in-one-pass.md)
 - [One writer of eras](one-writer-of-eras.md)
 - [Eras at full size, and what they cost](cheaper-eras.md)
+- [Doing an era's work beside its round trips](eras-beside-their-round-trips.md)
 - [What it took to let plants drop history](earning-the-drop.md)
 - [Years of age at a plant](years-of-age.md)
 - [Ten times the budget](ten-budgets.md)

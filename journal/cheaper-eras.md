@@ -84,7 +84,7 @@ beside the plant's other work. It also slept for about 5 s an era, in merges and
 
 So both limits now bind. The next steps are these, in the order of their inferred gain:
 
-1. Let a merge's pace follow from the manifest before. The merges could then run beside all the rest, which hides 2 to 4 s in the eras that have one.
+1. Let a merge's pace follow from the manifest before. The merges could then run beside all the rest, which hides 2 to 4 s in the eras that have one. [Fetching ahead](eras-beside-their-round-trips.md) has since done that.
 2. Keep runs' ids from admission, as below.
 3. Give the signers' work to plants with cores to spare. The load counts only orders, and not how full a machine is.
 

@@ -19,6 +19,9 @@ const LARGE_MANIFEST_BYTES: usize = 64 << 10;
 /// Blocks that are no further apart are read in one request. A request costs a bucket and its client more than these bytes do.
 const GAP_BYTES_MAX: u64 = 16 << 10;
 
+/// Blocks that have been checked.
+pub(crate) type Found = BTreeMap<BlockRef, Bytes>;
+
 /// A write goes to every place. A read takes the first that gives the right bytes, and asks last one that has just
 /// failed or that hangs. It is cheap to clone.
 #[derive(Clone)]
@@ -32,6 +35,8 @@ pub struct Archive {
     steps: Arc<AtomicU64>,
     recent: Arc<Mutex<Vec<Manifest>>>,
     pub(crate) uploads: Option<Arc<Mutex<Uploads>>>,
+    /// See [`Archive::having`].
+    fetched: Option<Arc<Found>>,
 }
 
 impl Archive {
@@ -45,6 +50,7 @@ impl Archive {
             steps: Arc::default(),
             recent: Arc::default(),
             uploads: None,
+            fetched: None,
         }
     }
 
@@ -137,9 +143,20 @@ impl Archive {
         recent.truncate(RECENT_MANIFESTS);
     }
 
+    /// The same archive, which asks no place for these blocks.
+    pub(crate) fn having(&self, fetched: Found) -> Archive {
+        Archive { fetched: Some(fetched.into()), ..self.clone() }
+    }
+
+    pub(crate) fn at_hand(&self, block: &BlockRef) -> Option<Bytes> {
+        self.fetched.as_ref()?.get(block).cloned()
+    }
+
     /// The blocks that could be read, and why another could not. Neighbours in an object take one request.
-    pub(crate) fn read(&self, wanted: &[BlockRef]) -> (BTreeMap<BlockRef, Bytes>, Result<()>) {
-        let (mut lacking, mut found, mut outcome) = (wanted.to_vec(), BTreeMap::new(), Ok(()));
+    pub(crate) fn read(&self, wanted: &[BlockRef]) -> (Found, Result<()>) {
+        let mut found = Found::from_iter(wanted.iter().filter_map(|block| Some((*block, self.at_hand(block)?))));
+        let (mut lacking, mut outcome) = (wanted.to_vec(), Ok(()));
+        lacking.retain(|block| !found.contains_key(block));
         lacking.sort_unstable();
         lacking.dedup();
         for place in self.best_first() {
@@ -154,7 +171,7 @@ impl Archive {
 }
 
 /// `wanted` ascend.
-fn read_from(place: &Watched, wanted: &[BlockRef], found: &mut BTreeMap<BlockRef, Bytes>) -> Result<()> {
+fn read_from(place: &Watched, wanted: &[BlockRef], found: &mut Found) -> Result<()> {
     let rows = Vec::from_iter(
         wanted.chunk_by(|a, b| a.object == b.object && (a.end()..=a.end() + GAP_BYTES_MAX).contains(&b.offset)),
     );

@@ -125,6 +125,7 @@ impl Eras {
         match era.cmp(&self.manifest.era()) {
             Ordering::Greater => Ok(None),
             Ordering::Equal => Ok(Some(self.manifest.id())),
+            Ordering::Less if era + 1 == self.manifest.era() => Ok(self.manifest.previous()),
             Ordering::Less => Ok(self.era(era + 1)?.previous),
         }
     }

@@ -121,11 +121,11 @@ impl Lanes {
         lists + self.records[0].len() + self.records[1].len() + self.other_bytes
     }
 
-    /// Now `indexing` knows each cited plan that can be read.
-    pub fn sort(mut self, indexing: Indexing<'_>) -> SortedLanes {
-        for (lane, entries) in std::mem::take(&mut self.citing) {
-            self.add_terms(lane, &entries, indexing);
-        }
+    pub fn count_runs(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn sort(mut self) -> SortedLanes {
         let mut named = Vec::from_iter(std::mem::take(&mut self.numbers));
         named.sort_unstable();
         let mut ranks = vec![0; named.len()];
@@ -133,8 +133,7 @@ impl Lanes {
         self.entries.iter_mut().for_each(|entry| entry.lane = ranks[entry.lane as usize]);
         self.entries.sort_by_cached_key(|entry| entry.lane);
         self.terms.iter_mut().for_each(|(_, lane)| *lane = ranks[*lane as usize]);
-        self.terms.sort_unstable();
-        self.terms.dedup();
+        self.citing.iter_mut().for_each(|(lane, _)| *lane = ranks[*lane as usize]);
         let (mut names, mut starts) = (String::new(), vec![0]);
         for (part, _) in named {
             names.push_str(&part);
@@ -251,8 +250,14 @@ impl SortedLanes {
         }
     }
 
-    /// Gives `add` the key of each term's row. They ascend, and sort after all other rows of a directory.
-    pub fn term_rows(&self, mut add: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    /// Gives `add` the key of each term's row. They ascend, and sort after all other rows of a directory. Now `indexing` knows each
+    /// cited plan that can be read.
+    pub fn term_rows(mut self, indexing: Indexing<'_>, mut add: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        for (lane, entries) in std::mem::take(&mut self.lanes.citing) {
+            self.lanes.add_terms(lane, &entries, indexing);
+        }
+        self.lanes.terms.sort_unstable();
+        self.lanes.terms.dedup();
         let mut key = vec![topic::TERM];
         self.lanes.terms.iter().try_for_each(|(term, lane)| {
             key.truncate(1);

@@ -21,7 +21,7 @@ pub struct Begun<T>(Work<T>);
 enum Work<T> {
     Running(JoinHandle<T>),
     /// It is done when its result is wanted.
-    Deferred(Box<dyn FnOnce() -> T + Send>),
+    Deferred(Box<dyn FnOnce() -> T + Send + Sync>),
 }
 
 impl<T> Begun<T> {

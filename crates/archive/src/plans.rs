@@ -11,6 +11,8 @@ const CACHE_BYTES: usize = 16 << 20;
 /// So many plans are looked up together, and then so many are fetched together. Each batch takes several round trips.
 const SOUGHT_PLANS: usize = 4_096;
 const BATCH_PLANS: usize = 256;
+/// One wrong answer from a place does not show that a plan is lost.
+const TRIES: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct PlansFields(BTreeMap<PlanId, Arc<[Fields]>>);
@@ -30,8 +32,19 @@ impl PlansFields {
         cited.iter().copied().filter(|plan| !self.0.contains_key(plan)).collect()
     }
 
-    /// Adds those of these plans that `manifest` or an earlier era has. After an error it has added some.
-    pub fn fetch(&mut self, archive: &Archive, manifest: &Manifest, plans: &[PlanId]) -> Result<()> {
+    pub fn append(&mut self, mut more: PlansFields) {
+        self.0.append(&mut more.0);
+    }
+
+    /// Those of these plans that `manifest` or an earlier era has. With an error it gives only some.
+    pub fn seek(archive: &Archive, manifest: &Manifest, plans: &[PlanId]) -> (PlansFields, Result<()>) {
+        let mut found = PlansFields::default();
+        let mut fetch = || found.fetch(archive, manifest, plans);
+        let outcome = (1..TRIES).fold(fetch(), |fetched, _| fetched.or_else(|_| fetch()));
+        (found, outcome)
+    }
+
+    fn fetch(&mut self, archive: &Archive, manifest: &Manifest, plans: &[PlanId]) -> Result<()> {
         let blocks = Arc::new(Blocks::new(manifest.fleet(), 0, CACHE_BYTES));
         let eras = Eras::new(manifest.clone(), blocks.clone());
         let mut found = Vec::new();

@@ -35,19 +35,27 @@ impl Packs {
 /// Reads an era's volume, one batch ahead of its caller.
 struct Volume {
     archive: Archive,
-    manifest: Manifest,
-    /// The blocks that have yet to be asked for, once they have been listed.
-    ahead: Option<Vec<BlockRef>>,
+    fleet: FleetId,
+    /// Its blocks are listed while the caller gets ready.
+    listing: Option<Begun<Result<Vec<BlockRef>>>>,
+    /// The blocks that have yet to be asked for.
+    ahead: Vec<BlockRef>,
     next: Option<Begun<Result<Vec<Bytes>>>>,
 }
 
 impl Volume {
+    fn new(archive: &Archive, manifest: &Manifest) -> Volume {
+        let (fleet, era, source) = (manifest.fleet(), manifest.era(), archive.clone());
+        let blocks = Arc::new(Blocks::new(fleet, 0, 0));
+        let eras = Eras::new(manifest.clone(), blocks.clone());
+        let listing = Some(archive.begin(move || blocks.warm(&source, || eras.volume(era))));
+        Volume { archive: archive.clone(), fleet, listing, ahead: Vec::new(), next: None }
+    }
+
     /// None if no block is left.
     fn next_packs(&mut self) -> Result<Option<Vec<Bytes>>> {
-        if self.ahead.is_none() {
-            let blocks = Arc::new(Blocks::new(self.manifest.fleet(), 0, 0));
-            let eras = Eras::new(self.manifest.clone(), blocks.clone());
-            self.ahead = Some(blocks.warm(&self.archive, || eras.volume(self.manifest.era()))?);
+        if let Some(listing) = self.listing.take() {
+            self.ahead = listing.wait()?;
             self.next = self.ask();
         }
         let after = self.ask();
@@ -55,9 +63,9 @@ impl Volume {
     }
 
     fn ask(&mut self) -> Option<Begun<Result<Vec<Bytes>>>> {
-        let ahead = self.ahead.as_mut().filter(|ahead| !ahead.is_empty())?;
+        let ahead = Some(&mut self.ahead).filter(|ahead| !ahead.is_empty())?;
         let wanted = Vec::from_iter(ahead.drain(..block::count_within(ahead.iter(), AHEAD_BYTES)));
-        let (archive, fleet) = (self.archive.clone(), self.manifest.fleet());
+        let (archive, fleet) = (self.archive.clone(), self.fleet);
         Some(self.archive.begin(move || archive.packs_in(&wanted, fleet)))
     }
 }
@@ -65,7 +73,7 @@ impl Volume {
 impl Archive {
     /// The packs of this manifest's own era, in their order. It uses no plant's cache, and ends after an error.
     pub fn volume(&self, manifest: &Manifest) -> impl Iterator<Item = Result<Bytes>> + Send + use<> {
-        let mut volume = Some(Volume { archive: self.clone(), manifest: manifest.clone(), ahead: None, next: None });
+        let mut volume = Some(Volume::new(self, manifest));
         let batches =
             std::iter::from_fn(move || volume.as_mut()?.next_packs().inspect_err(|_| volume = None).transpose());
         batches.flat_map(|batch| match batch {

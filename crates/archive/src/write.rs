@@ -1,15 +1,17 @@
 //! Writing one era. Its objects follow from the manifest before it, its packs in their order, and its shape.
 
+use crate::archive::Found;
 use crate::block::{BlockRef, ObjectWriter};
 use crate::eras::adopted_order;
-use crate::lanes::{Home, Lanes, PAGE_BYTES_MAX, SortedLanes};
+use crate::lanes::{Home, Lanes, PAGE_BYTES_MAX};
 use crate::manifest::{Content, Span};
 use crate::original::{Original, Pattern};
+use crate::overlap::Begun;
 use crate::plans::PlansFields;
 use crate::rows::{self, EraRow, ORDER_KEY_BYTES, key, topic};
 use crate::shift::Pieces;
 use crate::strikes::may_strike;
-use crate::table::{self, RowList, TableWriter};
+use crate::table::{self, RowList, Step, TableWriter};
 use crate::terms::{Indexing, TermKind};
 use crate::volume::Packs;
 use crate::{Archive, Blocks, BookRun, Eras, Error, Format, ItemAt, Manifest, PackAt, Result, Shape, Standing, names};
@@ -26,8 +28,10 @@ const FAN_IN: usize = 8;
 const MERGE_PACE: u64 = 4;
 /// The patches of a pack are left in the volume if it has at least a page's size, divided by this, before compression.
 const SHIFTS_IN_A_PAGE: u32 = 4;
-/// One wrong answer from a place does not show that a plan is lost.
-const PLAN_TRIES: u32 = 4;
+/// About what a run's rows take of a directory as it is stored, with some to spare.
+const STORED_BYTES_PER_RUN: u64 = 128;
+/// No more is fetched ahead for the tables of one merge. It stays in memory until the era ends.
+const MERGE_AHEAD_BYTES_MAX: u64 = 24 << 20;
 
 /// Which plans' lines get terms.
 enum PlanTerms {
@@ -58,6 +62,9 @@ pub struct EraWriter<'a> {
     lanes: Lanes,
     plans: PlansFields,
     plan_terms: PlanTerms,
+    /// What is being fetched for the era's end. No pack is added once either has begun.
+    sought_plans: Option<Begun<(PlansFields, Result<()>)>>,
+    merged_blocks: Option<Begun<Found>>,
     adopted: BTreeSet<Nonce>,
     /// See [`Manifest::photos`].
     photos: BTreeSet<PhotoId>,
@@ -96,6 +103,8 @@ impl<'a> EraWriter<'a> {
             lanes: Lanes::default(),
             plans: PlansFields::default(),
             plan_terms: if format == Format::First { PlanTerms::Exact } else { PlanTerms::Readable },
+            sought_plans: None,
+            merged_blocks: None,
             adopted: BTreeSet::new(),
             photos: BTreeSet::new(),
             directory: RowList::default(),
@@ -150,6 +159,7 @@ impl<'a> EraWriter<'a> {
 
     /// The same. It gives each item to `visit`, with its index, so that nobody need decode the pack again.
     pub fn push_visiting(&mut self, pack: &Pack, branch: u16, mut visit: impl FnMut(u32, Item)) -> Result<()> {
+        assert!(self.sought_plans.is_none() && self.merged_blocks.is_none(), "the era's packs have ended");
         let (at, sealer) = (self.next, pack.seal().map(|seal| seal.writer).zip(pack.tip()));
         if let Some((writer, tip)) = sealer {
             let key = [&[topic::SEAL][..], &writer.0, &branch.to_be_bytes(), &tip.number.0.to_be_bytes()];
@@ -271,29 +281,60 @@ impl<'a> EraWriter<'a> {
         self.plans.add(plan);
     }
 
-    /// Sorting ends the lanes' terms, which need the cited plans. A lost plan must not stop all later eras. So an era says which
-    /// plans its writer could not read, and whoever writes it again leaves out just those.
-    fn sort_lanes(&mut self) -> Result<SortedLanes> {
-        let (sought, lanes) = (self.lacked_plans(), std::mem::take(&mut self.lanes));
-        let mut fetch = || self.previous.map_or(Ok(()), |previous| self.plans.fetch(&self.archive, previous, &sought));
-        let fetched = (1..PLAN_TRIES).fold(fetch(), |fetched, _| fetched.or_else(|_| fetch()));
+    /// Begins to seek the [lacked plans](EraWriter::lacked_plans), beside the rest of the work. No pack may follow.
+    pub fn seek_plans(&mut self) {
+        if let Some(previous) = self.previous.filter(|_| self.sought_plans.is_none()).cloned() {
+            let (archive, lacked) = (self.archive.clone(), self.lacked_plans());
+            self.sought_plans = Some(self.archive.begin(move || PlansFields::seek(&archive, &previous, &lacked)));
+        }
+    }
+
+    /// Begins to fetch what this era's merges will read, beside the rest of the work. No pack may follow.
+    pub fn fetch_for_merges(&mut self) {
+        let Some(previous) = self.previous.filter(|_| self.merged_blocks.is_none()) else { return };
+        let (earlier, mut steps) = (&previous.content.spans, Vec::new());
+        let sizes = Vec::from_iter(earlier.iter().map(size_of_span).chain([0]));
+        for first in BTreeSet::from_iter(&sizes).into_iter().filter_map(|size| first_to_merge(&sizes, *size)) {
+            let inputs = &earlier[first..first + FAN_IN];
+            let so_far = self.merged_so_far(inputs);
+            let step = |root: fn(&Span) -> BlockRef| Step {
+                inputs: inputs.iter().map(root).collect(),
+                so_far: so_far.map(root),
+            };
+            steps.extend([step(|it| it.names), step(|it| it.directory)]);
+        }
+        let step_bytes = MERGE_PACE * STORED_BYTES_PER_RUN * self.lanes.count_runs() as u64;
+        let (archive, size_bytes) = (self.archive.clone(), step_bytes.max(self.shape.object_bytes.into()));
+        let fetch = move || {
+            let fetch = |index: usize| steps[index].fetch(&archive, size_bytes.min(MERGE_AHEAD_BYTES_MAX));
+            archive.at_once(steps.len(), fetch).into_iter().flatten().collect()
+        };
+        self.merged_blocks = Some(self.archive.begin(fetch));
+    }
+
+    /// The lanes' terms need the `cited` plans. A lost plan must not stop all later eras. So an era says which plans its writer could
+    /// not read, and whoever writes it again leaves out just those.
+    fn await_plans(&mut self, cited: &BTreeSet<PlanId>, rows: &mut RowList) -> Result<()> {
+        let (found, fetched) = self.sought_plans.take().map_or((PlansFields::default(), Ok(())), Begun::wait);
+        self.plans.append(found);
         match self.plan_terms {
-            PlanTerms::Exact => return Ok(lanes.sort(Indexing::Exact)),
+            PlanTerms::Exact => return Ok(()),
             PlanTerms::Readable => _ = Error::unless_lost(fetched)?,
             PlanTerms::AllBut(_) => fetched?,
         }
-        let unread = self.plans.lacking(&lanes.cited_plans());
+        let unread = self.plans.lacking(cited);
         if !unread.is_empty() {
-            self.directory.push(&[&[topic::UNREAD_PLANS], &self.next.era.to_be_bytes()], &unread.to_cbor());
+            rows.push(&[&[topic::UNREAD_PLANS], &self.next.era.to_be_bytes()], &unread.to_cbor());
         }
         let earlier = self.previous.iter().flat_map(|previous| &previous.content.spans).map(|span| span.directory);
-        self.directory.push(&[&[topic::OLD_DIRECTORIES]], &Vec::from_iter(earlier).to_cbor());
-        Ok(lanes.sort(Indexing::Plain(&|plan| self.plans.get(plan))))
+        rows.push(&[&[topic::OLD_DIRECTORIES]], &Vec::from_iter(earlier).to_cbor());
+        Ok(())
     }
 
     /// Writes the book and the tables of this era alone. With its span, it gives the size of the directory's keys and values.
     fn write_span(&mut self) -> Result<(Span, u64)> {
-        let (PackAt { era, index: packs }, lanes) = (self.next, self.sort_lanes()?);
+        let (PackAt { era, index: packs }, cited) = (self.next, self.lanes.cited_plans());
+        let lanes = std::mem::take(&mut self.lanes).sort();
         let pattern = self.original.as_ref().map(Original::book).transpose()?.unwrap_or_default();
         let copies = lanes.write_book(ObjectWriter::new(pattern), (self.fleet, self.shape), &self.archive)?;
         let (mut rows, mut side_rows) = (std::mem::take(&mut self.directory), std::mem::take(&mut self.side_table));
@@ -319,13 +360,15 @@ impl<'a> EraWriter<'a> {
         for (writer, highest) in &self.highest_witnessed {
             rows.push(&[&[topic::WITNESS], &writer.0, &highest.to_be_bytes(), &number], &[]);
         }
+        self.await_plans(&cited, &mut rows)?;
         let (mut directory, mut added_bytes) = (self.table_of_span([era; 2], |span| span.directory)?, 0);
         let mut add = |key: &[u8], value: &[u8]| {
             added_bytes += (key.len() + value.len()) as u64;
             directory.push(key, value)
         };
         rows.sorted().try_for_each(|(key, value)| add(key, value))?;
-        lanes.term_rows(|key| add(key, &[]))?;
+        let (is_exact, line_fields) = (matches!(self.plan_terms, PlanTerms::Exact), |plan| self.plans.get(plan));
+        lanes.term_rows(if is_exact { Indexing::Exact } else { Indexing::Plain(&line_fields) }, |key| add(key, &[]))?;
         Ok((Span { first_era: era, last_era: era, directory: directory.finish()?, names }, added_bytes))
     }
 
@@ -345,10 +388,13 @@ impl<'a> EraWriter<'a> {
         if packs == 0 {
             return Err(Error::NotAnEra("none of them is new"));
         }
+        self.seek_plans();
+        self.fetch_for_merges();
         self.close_volume(0)?;
         let (adopted, (span, added_bytes)) = (self.adopted_orders()?, self.write_span()?);
         let mut spans = self.previous.map_or(Vec::new(), |previous| previous.content.spans.clone());
         spans.push(span);
+        self.archive = self.archive.having(self.merged_blocks.take().map(Begun::wait).unwrap_or_default());
         let merging = self.merge_spans(&mut spans, (MERGE_PACE * added_bytes).max(shape.object_bytes.into()))?;
         // No place gets a manifest before all that it names.
         let (previous, objects) = (self.previous.map(Manifest::id), self.archive.written()?);
@@ -361,17 +407,13 @@ impl<'a> EraWriter<'a> {
     /// Eight spans of one size are merged once a ninth comes, so the newest eras, which most look-ups need, stay in small
     /// tables. Each era takes each merge `step_bytes` further, so none takes long at any age. It gives those that are unfinished.
     fn merge_spans(&self, spans: &mut Vec<Span>, step_bytes: u64) -> Result<Vec<Span>> {
-        let (eras, mut merging, mut least) = (|span: &Span| span.last_era - span.first_era, Vec::new(), 0);
-        let begun = self.previous.map_or(&[][..], |previous| &previous.content.merging);
-        while let Some(size) = spans.iter().map(eras).filter(|size| *size >= least).min() {
+        let (mut merging, mut least) = (Vec::new(), 0);
+        while let Some(size) = spans.iter().map(size_of_span).filter(|size| *size >= least).min() {
             least = size + 1;
-            let first = spans.partition_point(|span| eras(span) > size);
-            if spans.get(first + FAN_IN).is_none_or(|ninth| eras(ninth) != size) {
-                continue;
-            }
+            let Some(first) = first_to_merge(&Vec::from_iter(spans.iter().map(size_of_span)), size) else { continue };
             let inputs = &spans[first..first + FAN_IN];
             let (first_era, last_era) = (inputs[0].first_era, inputs[FAN_IN - 1].last_era);
-            let so_far = begun.iter().find(|span| (span.first_era, span.last_era) == (first_era, last_era));
+            let so_far = self.merged_so_far(inputs);
             let step = |root: fn(Span) -> BlockRef, combine: table::Combine| {
                 let writer = self.table_of_span([first_era, last_era], root)?;
                 let writer = so_far.iter().try_fold(writer, |writer, span| writer.resume(root(**span)))?;
@@ -387,4 +429,19 @@ impl<'a> EraWriter<'a> {
         }
         Ok(merging)
     }
+
+    /// What earlier eras have merged of these spans.
+    fn merged_so_far(&self, inputs: &[Span]) -> Option<&'a Span> {
+        let eras = (inputs[0].first_era, inputs[FAN_IN - 1].last_era);
+        self.previous?.content.merging.iter().find(|span| (span.first_era, span.last_era) == eras)
+    }
+}
+
+fn size_of_span(span: &Span) -> u32 {
+    span.last_era - span.first_era
+}
+
+/// The index of the first span of this size, if there are more of those than one merge takes. `sizes` descend.
+fn first_to_merge(sizes: &[u32], size: u32) -> Option<usize> {
+    Some(sizes.partition_point(|it| *it > size)).filter(|first| sizes.get(first + FAN_IN) == Some(&size))
 }

@@ -23,11 +23,11 @@ impl Cursor<'_> {
     }
 
     /// Opens fetched blocks until it has a row. False if it needs a fetch for that.
-    fn settle(&mut self) -> Result<bool> {
+    fn settle(&mut self, archive: &Archive) -> Result<bool> {
         while self.row().is_none() && !self.ahead.is_empty() {
-            let Some((_, Some(bytes))) = self.ahead.pop_front_if(|(_, bytes)| bytes.is_some()) else {
-                return Ok(false);
-            };
+            let (next, fetched) = &mut self.ahead[0];
+            let Some(bytes) = fetched.take().or_else(|| archive.at_hand(next)) else { return Ok(false) };
+            self.ahead.pop_front();
             let block = Block::parse(&bytes, Default::default())?;
             let (children, first) = (&block.node()?.children, block.node()?.seek(self.from));
             children.iter().skip(first).rev().for_each(|child| self.ahead.push_front((*child, None)));
@@ -39,7 +39,7 @@ impl Cursor<'_> {
 
 /// Gives each cursor a row, unless it has come to its end. Whenever one needs a fetch, all read ahead in the same round trip.
 fn settle(cursors: &mut [Cursor<'_>], archive: &Archive, ahead_bytes: u64) -> Result<()> {
-    while !cursors.iter_mut().try_fold(true, |all, cursor| cursor.settle().map(|own| all & own))? {
+    while !cursors.iter_mut().try_fold(true, |all, cursor| cursor.settle(archive).map(|own| all & own))? {
         let mut wanted = Vec::from_iter(cursors.iter_mut().flat_map(|cursor| {
             let count = count_within(cursor.ahead.iter().map(|(block, _)| block), ahead_bytes);
             cursor.ahead.iter_mut().take(count).filter(|(_, bytes)| bytes.is_none())
@@ -49,6 +49,11 @@ fn settle(cursors: &mut [Cursor<'_>], archive: &Archive, ahead_bytes: u64) -> Re
         wanted.iter_mut().for_each(|(block, bytes)| *bytes = found.get(block).cloned());
     }
     Ok(())
+}
+
+/// The least key that is greater.
+pub(super) fn key_after(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
 }
 
 /// It gets a key that several tables have, with two of its values: the one so far, and the one from the next table.
@@ -62,7 +67,7 @@ pub(crate) fn merge(
     mut room_bytes: u64,
 ) -> Result<(BlockRef, bool)> {
     let (archive, mut key) = (writer.archive, Vec::new());
-    let from = &writer.resumed.as_ref().map_or(Vec::new(), |(_, last_key)| [last_key, &[0][..]].concat());
+    let from = &writer.resumed.as_ref().map_or(Vec::new(), |(_, last_key)| key_after(last_key));
     let cursor = |root| Cursor { ahead: [(root, None)].into(), leaf: None, from };
     let mut cursors = Vec::from_iter(roots.map(cursor));
     let ahead_bytes = (room_bytes.min(AHEAD_BYTES_MAX) / cursors.len() as u64).max(1);

@@ -43,3 +43,34 @@ fn merged_tables_of_any_depth_read_as_a_map_does() {
         }
     }
 }
+
+#[test]
+fn a_step_that_was_fetched_ahead_gives_the_same_table_and_asks_for_nothing_if_that_was_enough() {
+    for seed in 0..30 {
+        let (rng, place) = (&mut Rng::with_seed(seed), Arc::new(MemoryPlace::new(seed)));
+        let archive = Archive::new(vec![place.clone()]);
+        let shape = Shape { node_bytes: rng.u32(100..300), object_bytes: rng.u32(..2000), ..Shape::default() };
+        let writer = |archive| TableWriter::new(archive, (shape, crate::Format::Third), Vec::new());
+        let mut table = |count| BTreeMap::from_iter((0..count).map(|_| (word(rng, 12), word(rng, 3))));
+        let inputs = Vec::from_iter([0, 1, 900, 2_000].map(|count| writer(&archive).write(table(count)).unwrap()));
+        let (mut step, mut is_done) = (Step { inputs, so_far: None }, false);
+        while !is_done {
+            let (room_bytes, is_enough) = (rng.u64(..6_000), rng.bool());
+            place.set_faults(&crate::Fault::ALL, if is_enough { 0.0 } else { 0.1 });
+            let before = place.round_trips();
+            let fetched = step.fetch(&archive, if is_enough { 1 << 20 } else { rng.u64(..3_000) });
+            assert!(place.round_trips() - before <= 4, "seed {seed}: one for each level");
+            place.set_faults(&[], 0.0);
+            let run = |archive: &Archive| {
+                let writer = TableWriter::new(archive, (shape, crate::Format::Third), Vec::new());
+                let writer = step.so_far.into_iter().try_fold(writer, TableWriter::resume).unwrap();
+                merge(writer, step.inputs.iter().copied(), |_, a, b| Ok([a, b].concat()), room_bytes).unwrap()
+            };
+            // An empty place has none of the inputs.
+            let source = if is_enough { Archive::new(vec![Arc::new(MemoryPlace::new(0))]) } else { archive.clone() };
+            let merged = run(&source.having(fetched));
+            assert_eq!(merged, run(&archive), "seed {seed}");
+            (step.so_far, is_done) = (Some(merged.0), merged.1);
+        }
+    }
+}

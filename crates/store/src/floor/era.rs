@@ -128,8 +128,14 @@ impl<'a> NewEra<'a> {
             group.iter().for_each(|pack| room.take(pack));
             Ok(if is_usual { room.go_on(era.size_bytes() + vouched.size_bytes()) } else { ControlFlow::Break(()) })
         })?;
-        let at_end = if is_usual { vouched.finish()? } else { None };
-        at_end.map(|at_end| self.standing(&at_end, held.blocks())).transpose()
+        if !is_usual {
+            return Ok(None);
+        }
+        era.fetch_for_merges();
+        if self.source != Source::Peer {
+            era.seek_plans();
+        }
+        vouched.finish()?.map(|at_end| self.standing(&at_end, held.blocks())).transpose()
     }
 
     /// The first writer of an era reads cited plans from the archive, which shows that every attester can have them.

@@ -16,7 +16,7 @@ use crate::suffix::{Facts, Mention, RunFacts};
 use crate::{Error, LogPosition, Result, RunPlace, Snapshot, Source};
 use foldhash::{HashMap, HashSet};
 use std::cell::RefCell;
-use twinlaw_archive::{Archive, Branch, Chain, EraWriter, Eras, Manifest as EraManifest, gather};
+use twinlaw_archive::{Archive, Begun, Branch, Chain, EraWriter, Eras, Manifest as EraManifest, gather};
 use twinlaw_history::{Height, PLAIN_SCHEMA, Pack, PlanId, Position, Tip, WriterId, limits};
 
 const SEALS_AHEAD: u64 = 255;
@@ -162,7 +162,8 @@ impl<'a> Vouched<'a> {
     /// A view with the state as of the era's end, if each run's causes are in order and all its entries are new.
     pub fn finish(mut self) -> Result<Option<Snapshot>> {
         self.facts.sort();
-        if !(self.has_plans_in_order()? && self.has_named_entries()? && self.has_sound_lanes()?) {
+        let has_plans_in_order = self.check_plans()?;
+        if !(self.has_named_entries()? && self.has_sound_lanes()? && has_plans_in_order.wait()?) {
             return Ok(None);
         }
         let state = self.so_far.state_mut();
@@ -189,7 +190,8 @@ impl<'a> Vouched<'a> {
         known.map_or_else(find, Ok).inspect(|is_archived| _ = self.archived.borrow_mut().insert(position, *is_archived))
     }
 
-    fn has_plans_in_order(&self) -> Result<bool> {
+    /// Whether each cited plan comes earlier. The archive is asked while the other checks go on.
+    fn check_plans(&self) -> Result<Begun<Result<bool>>> {
         let (mut known, mut logged) = (HashSet::<PlanId>::default(), Vec::new());
         for mentions in self.facts.packs.iter().map(|pack| &pack.mentions) {
             known.extend(
@@ -205,9 +207,12 @@ impl<'a> Vouched<'a> {
                 }
             }
         }
-        let Some(eras) = &self.earlier else { return Ok(logged.is_empty()) };
-        let found = self.held.blocks().warm(self.archive, || gather(logged.iter().map(|plan| eras.plan(*plan))))?;
-        Ok(found.iter().all(Option::is_some))
+        let (earlier, blocks, archive) = (self.earlier.clone(), self.held.blocks().clone(), self.archive.clone());
+        Ok(self.archive.begin(move || {
+            let Some(eras) = earlier else { return Ok(logged.is_empty()) };
+            let found = blocks.warm(&archive, || gather(logged.iter().map(|plan| eras.plan(*plan))))?;
+            Ok(found.iter().all(Option::is_some))
+        }))
     }
 
     /// What a receipt names may stand anywhere in the era.
