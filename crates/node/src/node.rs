@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use twinlaw_archive::Archive;
 use twinlaw_history::Role;
@@ -20,7 +21,8 @@ use twinlaw_runtime::folder::{DataFolder, FolderError};
 /// Where a plant listens for peers unless it is told, and where a second plant on the machine does.
 const PLANT_LISTEN: &str = "0.0.0.0:7420";
 const PLANT_LISTEN_ELSE: &str = "0.0.0.0:0";
-/// A plant's threads for TLS and HTTP, if it has twice as many cores. Spare ones only wake each other. A tablet uses only its main thread.
+/// A plant's threads for its API, and again for its links, if it has twice as many cores. Spare ones only wake each other. A tablet
+/// uses only its main thread.
 const NETWORK_THREADS: usize = 4;
 /// Threads for blocking calls. They start on demand, and end when idle.
 const BLOCKING_THREADS: usize = 64;
@@ -70,17 +72,26 @@ pub fn serve(settings: Settings) -> Result<(), NodeError> {
         open_files::grow_file_table();
         twinlaw_runtime::Slice::Brief.take();
     }
-    let mut threads = match role {
-        Role::Plant => tokio::runtime::Builder::new_multi_thread(),
-        _ => tokio::runtime::Builder::new_current_thread(),
-    };
+    let threads = network_threads(role, "node")?;
+    // A thread serves its sockets in turn. Other plants' holds and keepers' answers must not wait behind thousands of requests.
+    let links = (role == Role::Plant).then(|| network_threads(role, "links")).transpose()?;
+    let served = threads.block_on(run(settings, links.as_ref().unwrap_or(&threads).handle()));
+    // A long read, such as a verification, must not hold up the stop.
+    links.into_iter().chain([threads]).for_each(Runtime::shutdown_background);
+    served
+}
+
+fn network_threads(role: Role, name: &str) -> io::Result<Runtime> {
+    let mut threads = if role == Role::Plant { Builder::new_multi_thread() } else { Builder::new_current_thread() };
     threads.worker_threads((std::thread::available_parallelism()?.get() / 2).clamp(1, NETWORK_THREADS));
     threads.max_blocking_threads(BLOCKING_THREADS).thread_keep_alive(BLOCKING_IDLE_TIME);
-    let threads = threads.thread_name("node").enable_all().build()?;
-    let served = threads.block_on(run(settings));
-    // A long read, such as a verification, must not hold up the stop.
-    threads.shutdown_background();
-    served
+    threads.thread_name(name).enable_all().build()
+}
+
+/// The sockets and tasks that `start` makes belong to these threads.
+fn start_on<T>(threads: &Handle, start: impl FnOnce() -> T) -> T {
+    let _entered = threads.enter();
+    start()
 }
 
 pub(crate) fn bind(address: &str) -> Result<(TcpListener, SocketAddr), NodeError> {
@@ -101,7 +112,7 @@ impl Signals {
     }
 }
 
-async fn run(mut settings: Settings) -> Result<(), NodeError> {
+async fn run(mut settings: Settings, links: &Handle) -> Result<(), NodeError> {
     let mut signals =
         Signals { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? };
     // A write past a limit on file size then fails like one to a full disk, and does not end the process.
@@ -112,7 +123,7 @@ async fn run(mut settings: Settings) -> Result<(), NodeError> {
     if let Ok(room_bytes) = room_for_store(&DataFolder::open(&settings.data)?) {
         settings.runtime.archiving = settings.runtime.archiving.within(room_bytes);
     }
-    while let Some((running, stopped, is_leap)) = run_once(&settings, &mut signals).await? {
+    while let Some((running, stopped, is_leap)) = run_once(&settings, links, &mut signals).await? {
         keep_port(&mut settings.api, running.api);
         settings.listen.iter_mut().zip(running.listen).for_each(|(address, bound)| keep_port(address, bound));
         // The operator spoke for the store as it was. Opening it again may cut its log.
@@ -138,15 +149,20 @@ fn is_full(error: &io::Error) -> bool {
 
 /// Serves until a signal, or until the data must be opened again. In that case it returns what it had open, and whether
 /// that is for a leap, which loses nothing.
-async fn run_once(settings: &Settings, signals: &mut Signals) -> Result<Option<(Running, Stopped, bool)>, NodeError> {
+async fn run_once(
+    settings: &Settings,
+    links: &Handle,
+    signals: &mut Signals,
+) -> Result<Option<(Running, Stopped, bool)>, NodeError> {
     let folder = DataFolder::open(&settings.data)?;
     folder.note_an_earlier_run();
     let (identity, tokens) = (folder.identity()?, Tokens::open(&folder)?);
+    let bind_for_peers = |address| start_on(links, || bind(address));
     let (peers, listen) = match &settings.listen {
-        Some(address) => Some(bind(address)?),
-        None if identity.role() == Role::Plant => Some(bind(PLANT_LISTEN).or_else(|error| {
+        Some(address) => Some(bind_for_peers(address.as_str())?),
+        None if identity.role() == Role::Plant => Some(bind_for_peers(PLANT_LISTEN).or_else(|error| {
             tracing::warn!(%error, "listening on a free port instead: give --listen to choose one");
-            bind(PLANT_LISTEN_ELSE)
+            bind_for_peers(PLANT_LISTEN_ELSE)
         })?),
         None => None,
     }
@@ -185,7 +201,7 @@ async fn run_once(settings: &Settings, signals: &mut Signals) -> Result<Option<(
     };
     let mut config = settings.runtime.clone();
     config.advertise = config.advertise.or(listen.map(|listen| listen.to_string()));
-    let life = Life::start(replica.clone(), config, peers);
+    let life = start_on(links, || Life::start(replica.clone(), config, peers));
     let api = api::Shared::start(life.runtime().clone(), folder, tokens, life.traffic().clone());
     let (name, role, fleet) = (identity.enrolment().name(), identity.role(), identity.fleet());
     let listen = listen.map(tracing::field::display);
