@@ -29,7 +29,9 @@ const TRICKLE: Duration = Duration::from_millis(5);
 const PRESSING_GAP: Duration = Duration::from_millis(1);
 /// Turns that were missed in this time are made up for, since a thread that is behind comes round too seldom to take each.
 const CREDIT: Duration = Duration::from_millis(100);
-/// How many of the newest are looked at in one go, and how much of each.
+/// The same for holds and reads. With thousands of requests to serve, the thread takes seconds to come round.
+const PRESSING_CREDIT: Duration = Duration::from_secs(2);
+/// How many of the newest are looked at again in one go, beside all that have come since the last look, and how much of each.
 const PEEKED_MAX: usize = 512;
 const PEEKED_BYTES: usize = 2 << 10;
 /// Each other order that waits lets this many holds go ahead, and so many such passes can be saved.
@@ -61,8 +63,8 @@ impl Turns {
         self.next <= Instant::now()
     }
 
-    fn take(&mut self, gap: Duration) {
-        self.next += self.next.elapsed().saturating_sub(CREDIT) + gap;
+    fn take(&mut self, gap: Duration, credit: Duration) {
+        self.next += self.next.elapsed().saturating_sub(credit) + gap;
     }
 }
 
@@ -78,6 +80,8 @@ pub(crate) struct Door<'a> {
     oldest: Turns,
     pressing: Turns,
     passes: u32,
+    /// How many have begun to wait since the last look for holds and reads.
+    unseen: usize,
 }
 
 fn has_hung_up(socket: &std::net::TcpStream) -> bool {
@@ -110,7 +114,18 @@ impl<'a> Door<'a> {
     pub fn new(listener: &'a TcpListener, slots: &'a Arc<Semaphore>) -> Self {
         let (waiting, called, [oldest, pressing]) =
             (VecDeque::new(), VecDeque::new(), [(); 2].map(|()| Turns { next: Instant::now() }));
-        Door { listener, slots, waiting, called, admitted: 0, is_behind: false, oldest, pressing, passes: PASSES_MAX }
+        Door {
+            listener,
+            slots,
+            waiting,
+            called,
+            admitted: 0,
+            is_behind: false,
+            oldest,
+            pressing,
+            passes: PASSES_MAX,
+            unseen: 0,
+        }
     }
 
     /// `is_swamped` says whether the plant has more orders than it can serve.
@@ -155,16 +170,17 @@ impl<'a> Door<'a> {
 
     fn call(&mut self, has_room: bool) {
         let is_there = |waiting: &Waiting| !has_hung_up(&waiting.connection.0);
-        for place in (0..self.waiting.len()).rev().take(if has_room { 0 } else { PEEKED_MAX }) {
+        let looked_at = if has_room { 0 } else { PEEKED_MAX + std::mem::take(&mut self.unseen) };
+        for place in (0..self.waiting.len()).rev().take(looked_at) {
             if self.pressing.has_one() && self.may_go_ahead(place) {
-                self.pressing.take(PRESSING_GAP);
+                self.pressing.take(PRESSING_GAP, PRESSING_CREDIT);
                 self.called.extend(self.waiting.remove(place));
             }
         }
         while self.oldest.has_one()
             && let Some(oldest) = std::iter::from_fn(|| self.waiting.pop_front()).find(is_there)
         {
-            self.oldest.take(TRICKLE);
+            self.oldest.take(TRICKLE, CREDIT);
             self.called.push_back(oldest);
         }
         if has_room {
@@ -179,6 +195,7 @@ impl<'a> Door<'a> {
             && let Ok((socket, remote)) = listener.accept()
         {
             self.waiting.push_back(Waiting { connection: (socket, remote, slot), kind: None });
+            self.unseen += 1;
         }
     }
 }
@@ -227,6 +244,24 @@ mod tests {
         clients[1].write_all(br#"{"steps":[{"kind":"hold"}]}"#).unwrap();
         assert_eq!(next().await, clients[1].local_addr().unwrap());
         assert_eq!(door.waiting.len(), 3);
+    }
+
+    #[tokio::test]
+    async fn reads_go_in_together_after_a_long_round_however_many_orders_came_after_them() {
+        crate::open_files::raise_file_limit();
+        let (listener, slots) = (listener::bind(([127, 0, 0, 1], 0).into()).unwrap(), Arc::new(Semaphore::new(1_000)));
+        let (mut door, reads) = (Door::new(&listener, &slots), 150);
+        for index in 0..reads + PEEKED_MAX {
+            let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            client.write_all(if index < reads { b"GET /" } else { b"PUT /" }).unwrap();
+            while door.waiting.len() <= index || peek(&door.waiting[index].connection.0).is_none() {
+                door.take_from_kernel();
+            }
+        }
+        door.oldest.next += HOUR;
+        door.pressing.next -= Duration::from_secs(1);
+        door.call(false);
+        assert_eq!((door.called.len(), door.waiting.len()), (reads, PEEKED_MAX));
     }
 
     #[tokio::test]
