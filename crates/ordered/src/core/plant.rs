@@ -5,7 +5,7 @@ use super::blocked::Blocked;
 use super::keepers::{Declaration, Keepers};
 use super::queue::{
     Easing, Gathering, Joins, LARGE_ORDER_BYTES, Next, ORDERS_MAX, Pressure, QUEUED_BYTES_MAX, Queue, Submitted,
-    preload,
+    has_lanes_in_memory, preload,
 };
 use super::releases::Releases;
 use super::retiring::Retirements;
@@ -152,7 +152,8 @@ impl PlantCore {
         plant.pressure.observe(plant.queue.asked(), 0, now_ms);
         // A stream's orders are few at a time, and go last.
         let may_be_refused = !order.is_hold() && order.stream_line.is_none();
-        if let Some(wait_ms) = may_be_refused.then(|| plant.pressure.refuse(now_ms)).flatten() {
+        let refuse = || plant.pressure.refuse(now_ms, has_lanes_in_memory(&self.replica, order));
+        if let Some(wait_ms) = may_be_refused.then(refuse).flatten() {
             let detail = "this plant gets more orders than it can decide: send this one again under its key";
             return Err(Error::new(Code::Busy, detail).lasting(wait_ms));
         }
@@ -219,6 +220,9 @@ impl PlantCore {
         self.resume_releases();
         self.warm_queue();
         self.load_for_streams();
+        if !self.plant.under_way.is_empty() && self.plant.queue.asked() >= TICK_WORTHY_ORDERS {
+            self.load_aside();
+        }
         self.sift_joins();
         let plant = &mut self.plant;
         plant.pressure.observe_keepers(

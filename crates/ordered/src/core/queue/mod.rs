@@ -8,6 +8,7 @@
 //!
 //! The orders of [streams](streams) go last.
 
+mod aside;
 mod easing;
 mod gathering;
 mod joins;
@@ -17,6 +18,7 @@ mod streams;
 mod tests;
 mod warming;
 
+pub(super) use aside::has_lanes_in_memory;
 pub(super) use easing::Easing;
 pub(super) use gathering::{Gathering, Next};
 pub(super) use joins::Joins;
@@ -154,6 +156,7 @@ pub(super) struct Queue {
     /// Until then loading is slow, so it is done side by side and not by the tick.
     all_cold_until_ms: u64,
     warming_jobs: usize,
+    aside: aside::Aside,
 }
 
 impl Queue {

@@ -3,6 +3,9 @@
 //! The wait is the queue's length over the rate at which ticks have lately taken orders, and the time by which keepers lag.
 //! A burst is served however long it is. Only a queue that stays long means that more is coming than the plant can do, and then it is kept short, so
 //! that the orders which are taken are answered while their clients still wait.
+//!
+//! An order is *cheap* if its lanes are in memory. To refuse it saves little, and its lanes may be gone when it comes back. So a
+//! cheap order may join a longer queue than others, but only a few cheap ones do so for each other order that is taken.
 
 /// A queue this short is no sign of overload, since it may be a few clients with slow orders. It is two full ticks.
 pub(super) const SHORT_QUEUE: usize = 256;
@@ -16,12 +19,16 @@ const CALM_MS: u64 = 1_000;
 const MEMORY_MS: f64 = 250.0;
 /// The longest wait that a refusal names.
 const RETRY_MS_MAX: f64 = 10_000.0;
+/// A refusal names at least this fraction of the time for which refusals have gone on.
+const LASTED_DIVISOR: u64 = 4;
 /// While other plants' ticks wait longer than this to be imported, holds are late here, and orders give way to them.
 const IMPORT_LAG_MS_MAX: u64 = 500;
 /// In a flood of shifts or a backlog, keepers may lag by this much however few the orders are, so refusing some would not help.
 const FLOOD_LAG_MS: u64 = 1_500;
 /// One order in this time is taken all the same, since refusing so few would gain nothing. A second's worth can be saved.
 const SPARED_EVERY_MS: u64 = 4;
+/// Each other order that is taken lets this many cheap ones pass a refusal, and a short queue of such passes can be saved.
+const PASSES_PER_ORDER: usize = 8;
 
 #[derive(Debug, Default)]
 pub(in crate::core) struct Pressure {
@@ -38,6 +45,9 @@ pub(in crate::core) struct Pressure {
     overloaded_until_ms: u64,
     /// When ticks would be through with the refused orders, if all came back.
     promised_ms: f64,
+    passes: usize,
+    /// The first and the last of the refusals that have had no calm between them.
+    refusing_ms: Option<(u64, u64)>,
 }
 
 impl Pressure {
@@ -72,7 +82,11 @@ impl Pressure {
     }
 
     fn wait_ms(&self) -> u64 {
-        let queued = if self.queued > SHORT_QUEUE { self.queued } else { 0 };
+        self.wait_behind_ms(self.queued)
+    }
+
+    fn wait_behind_ms(&self, queued: usize) -> u64 {
+        let queued = if queued > SHORT_QUEUE { queued } else { 0 };
         (queued as f64 * self.busy_ms / self.taken.max(1.0)) as u64 + self.keepers_lag_ms
     }
 
@@ -87,12 +101,29 @@ impl Pressure {
     }
 
     /// If an order that is not a hold should be refused now, in how long it may be sent again.
-    pub fn refuse(&mut self, now_ms: u64) -> Option<u64> {
+    pub fn refuse(&mut self, now_ms: u64, is_cheap: bool) -> Option<u64> {
+        let turn_ms = self.turn_of_refused(now_ms, is_cheap)?;
+        // Refused orders pile up for as long as overload lasts, whatever its cause. Their repeats must not grow with the pile.
+        let ongoing = self.refusing_ms.filter(|(_, last_ms)| now_ms < last_ms + CALM_MS);
+        let first_ms = ongoing.map_or(now_ms, |(first_ms, _)| first_ms);
+        self.refusing_ms = Some((first_ms, now_ms));
+        Some(turn_ms.max((now_ms - first_ms) / LASTED_DIVISOR).min(RETRY_MS_MAX as u64))
+    }
+
+    fn turn_of_refused(&mut self, now_ms: u64, is_cheap: bool) -> Option<u64> {
         if self.gives_way_to_imports(now_ms) {
             return Some(CALM_MS);
         }
         let is_standing = self.long_since_ms.is_some_and(|since_ms| now_ms >= since_ms + STANDING_MS);
         let refuses = self.wait_ms() > WAIT_MS_AIM && (is_standing || now_ms < self.overloaded_until_ms);
+        let has_room = || self.wait_behind_ms(self.queued.saturating_sub(SHORT_QUEUE)) <= WAIT_MS_AIM;
+        if refuses && is_cheap && self.passes > 0 && has_room() {
+            self.passes -= 1;
+            return None;
+        }
+        if !refuses && !is_cheap {
+            self.passes = SHORT_QUEUE.min(self.passes + PASSES_PER_ORDER);
+        }
         refuses.then(|| {
             self.overloaded_until_ms = now_ms + CALM_MS;
             // Each is given a turn of its own, or the retries would soon cost more than the orders.
@@ -113,7 +144,7 @@ mod tests {
         for now_ms in 0..duration_ms {
             for _ in 0..offered(now_ms) {
                 pressure.observe(queued, 0, now_ms);
-                *(if pressure.refuse(now_ms).is_some() { &mut refused } else { &mut queued }) += 1;
+                *(if pressure.refuse(now_ms, false).is_some() { &mut refused } else { &mut queued }) += 1;
             }
             let taken = if now_ms % 10 == 0 { queued.min(100) } else { 0 };
             (queued, served) = (queued - taken, served + taken);
@@ -130,12 +161,41 @@ mod tests {
         }
     }
 
+    /// As [`run`], with these orders in each millisecond, each cheap or not. Returns how many of each kind it took.
+    fn taken_by_kind(offered: &[bool]) -> [usize; 2] {
+        let (mut pressure, mut queued, mut taken, mut rng) =
+            (Pressure::default(), 0, [0; 2], fastrand::Rng::with_seed(1));
+        let mut offered = offered.to_vec();
+        for now_ms in 0..20_000 {
+            rng.shuffle(&mut offered);
+            for is_cheap in offered.iter().copied() {
+                pressure.observe(queued, 0, now_ms);
+                let count = usize::from(pressure.refuse(now_ms, is_cheap).is_none());
+                queued += count;
+                taken[usize::from(is_cheap)] += if now_ms >= 10_000 { count } else { 0 };
+            }
+            let ticked = if now_ms % 10 == 0 { queued.min(100) } else { 0 };
+            queued -= ticked;
+            pressure.observe(queued, ticked, now_ms);
+        }
+        assert!(queued < 500 + SHORT_QUEUE);
+        taken
+    }
+
+    #[test]
+    fn past_capacity_cheap_orders_are_taken_first_and_a_flood_of_them_starves_no_other() {
+        let [others, cheap] = taken_by_kind(&[[true; 6], [false; 6], [false; 6]].concat());
+        assert!(cheap == 60_000 && others > 39_000, "{others} {cheap}");
+        let [others, cheap] = taken_by_kind(&[[true; 20], [false; 20]].concat());
+        assert!(others > 10_000 && others + cheap > 99_000, "{others} {cheap}");
+    }
+
     #[test]
     fn a_plant_that_lags_in_imports_takes_few_orders_but_never_none() {
         let taken = |lag_ms, every_ms| {
             let mut pressure = Pressure::default();
             pressure.observe_imports(lag_ms);
-            (1_000..11_000).step_by(every_ms).filter(|now_ms| pressure.refuse(*now_ms).is_none()).count()
+            (1_000..11_000).step_by(every_ms).filter(|now_ms| pressure.refuse(*now_ms, false).is_none()).count()
         };
         assert_eq!([taken(400, 1), taken(900, 1), taken(900, 10)], [10_000, 2_749, 1_000]);
     }
@@ -147,7 +207,7 @@ mod tests {
             pressure.observe_keepers(500, lag_ms, is_flood);
             (0..=1_000).step_by(10).for_each(|now_ms| pressure.observe(8, 8, now_ms));
             assert!(!pressure.is_rising());
-            pressure.refuse(1_000).is_some()
+            pressure.refuse(1_000, false).is_some()
         };
         assert_eq!([(600, false), (600, true), (3_000, true)].map(after), [true, false, true]);
     }
@@ -156,9 +216,19 @@ mod tests {
     fn refused_orders_are_asked_back_at_the_rate_at_which_ticks_take_orders() {
         let mut pressure = Pressure::default();
         (0..=1_000).step_by(10).for_each(|now_ms| pressure.observe(2_000, 100, now_ms));
-        let retries_ms: Vec<_> = (0..200_000).map(|_| pressure.refuse(1_000).unwrap()).collect();
+        let retries_ms: Vec<_> = (0..200_000).map(|_| pressure.refuse(1_000, false).unwrap()).collect();
         assert!((4_000..6_000).contains(&retries_ms[50_000]), "{}", retries_ms[50_000]);
         assert_eq!(retries_ms.last(), Some(&10_000));
+    }
+
+    #[test]
+    fn the_longer_refusals_have_gone_on_the_longer_the_wait_that_they_name() {
+        let mut pressure = Pressure::default();
+        pressure.observe_imports(900);
+        let mut last_wait_ms =
+            |span: std::ops::Range<u64>| span.filter_map(|now_ms| pressure.refuse(now_ms, false)).last();
+        let waits_ms = [0..2_000, 2_000..21_000, 21_000..60_000, 62_000..64_000].map(&mut last_wait_ms);
+        assert_eq!(waits_ms.map(|wait_ms| wait_ms.unwrap() / 1_000), [1, 5, 10, 1]);
     }
 
     #[test]

@@ -210,3 +210,24 @@ fn a_refused_line_leaves_nobody_waiting_on_a_part_that_it_only_read() {
     let awaited = |part| component.stream_line.as_ref().unwrap().awaited_lanes([part].into_iter());
     assert!(awaited("C") == Ok(Vec::new()) && awaited("A").is_err());
 }
+
+#[test]
+fn a_job_loads_new_orders_that_lack_a_lane_newest_first_and_delays_none() {
+    let mut queue = Queue::default();
+    let submit = |queue: &mut Queue, keys: std::ops::Range<u32>| {
+        keys.map(|key| key.to_string()).for_each(|key| queue.submit(order(&key, "release", &[&key], 0), None, 0));
+    };
+    let take = |queue: &mut Queue| {
+        let orders = queue.take_aside(|order| !order.key().ends_with('5'));
+        Vec::from_iter(orders.iter().map(|order| order.key().to_owned()))
+    };
+    submit(&mut queue, 0..10);
+    assert!(take(&mut queue).is_empty());
+    submit(&mut queue, 10..20);
+    assert_eq!(take(&mut queue), ["15", "5"]);
+    submit(&mut queue, 20..40);
+    assert!(take(&mut queue).is_empty());
+    queue.aside.is_loading = false;
+    assert_eq!(take(&mut queue), ["35", "25"]);
+    assert_eq!(queue.take(100, &NONE).len(), 40);
+}
