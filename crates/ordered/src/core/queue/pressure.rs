@@ -19,8 +19,6 @@ const CALM_MS: u64 = 1_000;
 const MEMORY_MS: f64 = 250.0;
 /// The longest wait that a refusal names.
 const RETRY_MS_MAX: f64 = 10_000.0;
-/// A refusal names at least this fraction of the time for which refusals have gone on.
-const LASTED_DIVISOR: u64 = 4;
 /// While other plants' ticks wait longer than this to be imported, holds are late here, and orders give way to them.
 const IMPORT_LAG_MS_MAX: u64 = 500;
 /// In a flood of shifts or a backlog, keepers may lag by this much however few the orders are, so refusing some would not help.
@@ -46,8 +44,6 @@ pub(in crate::core) struct Pressure {
     /// When ticks would be through with the refused orders, if all came back.
     promised_ms: f64,
     passes: usize,
-    /// The first and the last of the refusals that have had no calm between them.
-    refusing_ms: Option<(u64, u64)>,
 }
 
 impl Pressure {
@@ -102,17 +98,8 @@ impl Pressure {
 
     /// If an order that is not a hold should be refused now, in how long it may be sent again.
     pub fn refuse(&mut self, now_ms: u64, is_cheap: bool) -> Option<u64> {
-        let turn_ms = self.turn_of_refused(now_ms, is_cheap)?;
-        // Refused orders pile up for as long as overload lasts, whatever its cause. Their repeats must not grow with the pile.
-        let ongoing = self.refusing_ms.filter(|(_, last_ms)| now_ms < last_ms + CALM_MS);
-        let first_ms = ongoing.map_or(now_ms, |(first_ms, _)| first_ms);
-        self.refusing_ms = Some((first_ms, now_ms));
-        Some(turn_ms.max((now_ms - first_ms) / LASTED_DIVISOR).min(RETRY_MS_MAX as u64))
-    }
-
-    fn turn_of_refused(&mut self, now_ms: u64, is_cheap: bool) -> Option<u64> {
         if self.gives_way_to_imports(now_ms) {
-            return Some(CALM_MS);
+            return Some(self.promise_turn(now_ms, SPARED_EVERY_MS as f64).max(CALM_MS));
         }
         let is_standing = self.long_since_ms.is_some_and(|since_ms| now_ms >= since_ms + STANDING_MS);
         let refuses = self.wait_ms() > WAIT_MS_AIM && (is_standing || now_ms < self.overloaded_until_ms);
@@ -126,11 +113,15 @@ impl Pressure {
         }
         refuses.then(|| {
             self.overloaded_until_ms = now_ms + CALM_MS;
-            // Each is given a turn of its own, or the retries would soon cost more than the orders.
-            let (now_ms, each_ms) = (now_ms as f64, self.busy_ms / self.taken.max(1.0));
-            self.promised_ms = (self.promised_ms.max(now_ms) + each_ms).min(now_ms + RETRY_MS_MAX);
-            (self.promised_ms - now_ms) as u64
+            self.promise_turn(now_ms, self.busy_ms / self.taken.max(1.0))
         })
+    }
+
+    /// Each refused order is given a turn of its own, or the retries would soon cost more than the orders.
+    fn promise_turn(&mut self, now_ms: u64, each_ms: f64) -> u64 {
+        let now_ms = now_ms as f64;
+        self.promised_ms = (self.promised_ms.max(now_ms) + each_ms).min(now_ms + RETRY_MS_MAX);
+        (self.promised_ms - now_ms) as u64
     }
 }
 
@@ -187,7 +178,8 @@ mod tests {
         let [others, cheap] = taken_by_kind(&[[true; 6], [false; 6], [false; 6]].concat());
         assert!(cheap == 60_000 && others > 39_000, "{others} {cheap}");
         let [others, cheap] = taken_by_kind(&[[true; 20], [false; 20]].concat());
-        assert!(others > 10_000 && others + cheap > 99_000, "{others} {cheap}");
+        // One of each kind is taken while there is room, and eight cheap ones pass for it.
+        assert!((9_500..10_500).contains(&others) && others + cheap > 99_000, "{others} {cheap}");
     }
 
     #[test]
@@ -222,13 +214,11 @@ mod tests {
     }
 
     #[test]
-    fn the_longer_refusals_have_gone_on_the_longer_the_wait_that_they_name() {
+    fn orders_that_give_way_to_imports_are_asked_back_at_the_rate_at_which_some_are_spared() {
         let mut pressure = Pressure::default();
         pressure.observe_imports(900);
-        let mut last_wait_ms =
-            |span: std::ops::Range<u64>| span.filter_map(|now_ms| pressure.refuse(now_ms, false)).last();
-        let waits_ms = [0..2_000, 2_000..21_000, 21_000..60_000, 62_000..64_000].map(&mut last_wait_ms);
-        assert_eq!(waits_ms.map(|wait_ms| wait_ms.unwrap() / 1_000), [1, 5, 10, 1]);
+        let retries_ms = Vec::from_iter((0..5_000).filter_map(|_| pressure.refuse(1_000, false)));
+        assert_eq!([0, 999, 4_000].map(|index| retries_ms[index]), [1_000, 4_000, 10_000]);
     }
 
     #[test]
