@@ -96,6 +96,7 @@ For a first look, read these in order:
 - [Orders with less waste](orders-with-less-waste.md)
 - [Streams of orders](streams-of-orders.md)
 - [Sharing a loaded plant's orders with its site](sharing-orders.md)
+- [The largest plant past capacity, and the targets for orders that are missed](past-capacity.md)
 - [Where a receipt waits](where-a-receipt-waits.md)
 - [The waits on an order's way](waits-of-an-order.md)
 - [An idle node rests](resting.md)
