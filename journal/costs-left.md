@@ -17,7 +17,7 @@ The working day has targets for nine single costs, and one for the time until a 
 | Import on one core, against the fastest peer | 2.9 times | no slower; 4 | [2.9 times](../contributing/benchmarks.md#import), at `f0ba5f84` | Not shown |
 | Reconnect until saved, p99 | 2.1 s | 300 ms; 120 | [**336 to 369**](../docs/performance.md#the-working-day) | Missed |
 
-Two changes came after those figures, and were timed only on shared cores. [Sealing a log's notes apart](original-files.md#sealing-the-notes-apart) took 14 to 23% from its import in three pairs of runs, which should put it within its target.
+Two changes came after those figures, and were timed only on shared cores. [Sealing a log's notes apart](original-files.md#sealing-the-notes-apart) took 14 to 23% from its import in three pairs of runs. That may put it within its target, which no quiet run has checked.
 [A second pass over the reader](loading-a-csv.md#a-second-pass) took a tenth from `record`.
 
 The race against the peers was not run again. Its twinlaw side, `plant_import tablets 2`, took [0.31 to 0.42 s against 0.38 to 0.42](file-rows.md#each-change) at `cb3e7c20`.

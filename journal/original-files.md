@@ -61,6 +61,7 @@ A log's notes now add a tenth to what it sends, where they added half.
 
 *Wrong guess: the notes break the stencils of short lanes.* With two values a part, setting them apart gained 2% of the bytes and no time that we could see. Such a shift pays for twice the runs, wherever those lie,
 and most of a note's bytes are its parent's id, which does not compress. And whoever reads such a lane would expand two full frames for one. **So a note is set apart only after 8 KiB of rows,** and short lanes are sealed as before.
+One run of that rule, with no run beside it, sent 4.5 bytes for a log and 53.1 for short lanes. Another plant took 535 and 2,331 ns, so only the bytes' gain is certain.
 
 Reading a long lane now takes a second, small frame, which we did not time. Damage that parity cannot mend may take many notes and leave their rows, where it would have taken both from fewer parts.
 
