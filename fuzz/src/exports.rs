@@ -90,7 +90,7 @@ pub fn open(input: &[u8]) -> Option<()> {
     let ((at_ms, part), (basis, lanes)) = claim?;
     let file = write_export(
         &PLANTS[0],
-        Claim { laws: twinlaw_laws::Laws::NEWEST, at_ms, part, basis, lanes },
+        Claim { laws: twinlaw_laws::Laws::NEWEST, is_as_held: false, at_ms, part, basis, lanes },
         &sightings,
         &suffix,
     )

@@ -84,7 +84,7 @@ class Draft:
         self.export = exports.parse(data)
         reader = cbor.Reader(data)
         self.version = self.export.version
-        reader.take(len(statements.first_line(self.version)))
+        reader.take(data.index(b"\n") + 1)
         self.body: Tree = thaw(cbor.decode(reader.sized(len(data))))[0]
         self.sightings = thaw(cbor.decode(reader.sized(len(data))))
         self.packs: list[Pack] = []

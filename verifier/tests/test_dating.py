@@ -52,6 +52,12 @@ def test_a_revoked_plant_dates_nothing_and_vouches_for_nothing() -> None:
     assert (compare(both[:1]).vouching_plants, compare(both).vouching_plants) == (1, 0)
 
 
+def test_an_export_that_was_made_as_held_vouches_for_nothing() -> None:
+    names = ("plain-hold-as-held", "plain-hold")
+    both = [exports.parse((VECTORS / f"laws-6/valid/{it}.export").read_bytes()) for it in names]
+    assert (compare(both[:1]).vouching_plants, compare(both).vouching_plants) == (0, 1)
+
+
 @pytest.mark.parametrize(
     ("options", "exit_status", "status"),
     [

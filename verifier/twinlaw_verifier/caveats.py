@@ -22,6 +22,8 @@ def caveats(
     """`state` is the export's part at some basis. Components are read at `bases`, if given."""
     states = deep.states_within(export, state, bases)
     components = deep.component_statuses(state, states)
+    if export.statement.is_as_held:
+        yield "the export was made as held; it may lack a void or a hold that the part is owed"
     yield from _old_basis(export, state)
     yield from _bad_components(export, components, states)
     if state.laws < LAWS_OF_STATUSES:

@@ -33,6 +33,7 @@ def compare(exports: Sequence[Export]) -> Confirmation:
 
     agreeing = list(map(agrees, exports))
     revoked = {it.writer for export in exports for it in export.revocations}
-    exporters = (it.statement.exporter for it, ok in zip(exports, agreeing, strict=True) if ok)
+    statements = (it.statement for it, ok in zip(exports, agreeing, strict=True) if ok)
+    exporters = (it.exporter for it in statements if not it.is_as_held)
     plants = {it.id for it in exporters if it.role is Role.PLANT}
     return Confirmation(agreeing, len(plants - revoked))

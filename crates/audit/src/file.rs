@@ -7,9 +7,10 @@ use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Basis, Domain, Enrolment, Hash, Identity, Invalid, Role, cbor_struct, take_pack};
 use twinlaw_laws::Laws;
 
-/// An export's version is the number of the laws that it is read by.
-fn first_line(laws: Laws) -> Vec<u8> {
-    format!("twinlaw export {laws}\n").into()
+/// An export's version is the number of the laws that it is read by. Versions before 6 cannot say that one was made as held.
+fn first_line(laws: Laws, is_as_held: bool) -> Vec<u8> {
+    let mark = if is_as_held && laws >= Laws::Six { " as held" } else { "" };
+    format!("twinlaw export {laws}{mark}\n").into()
 }
 
 /// What an exporter puts its name to.
@@ -17,6 +18,8 @@ fn first_line(laws: Laws) -> Vec<u8> {
 pub struct Claim {
     /// What the export is to be read by.
     pub laws: Laws,
+    /// The exporter did not make sure that the file has each void and hold that its parts are owed.
+    pub is_as_held: bool,
     /// A claimed time, in milliseconds since 1970.
     pub at_ms: i64,
     pub part: String,
@@ -39,9 +42,9 @@ struct Body {
 cbor_struct!(Body { exporter, at_ms, part, basis, lanes, rest });
 
 impl Body {
-    /// From version 2 on it covers the first line, so that nobody else can have the file read by earlier laws.
-    fn id(&self, laws: Laws) -> [u8; 32] {
-        let line = if laws == Laws::One { Vec::new() } else { first_line(laws) };
+    /// From version 2 on it covers the first line, so that nobody else can have the file read by earlier laws, or take off its mark.
+    fn id(&self, laws: Laws, is_as_held: bool) -> [u8; 32] {
+        let line = if laws == Laws::One { Vec::new() } else { first_line(laws, is_as_held) };
         Domain::Statement.hash(&[line, self.to_cbor()].concat())
     }
 }
@@ -55,10 +58,10 @@ pub fn write_export(
 ) -> Result<Vec<u8>, Fault> {
     let sightings = section(&sightings.to_vec())?;
     let rest = Hash(Sha256::new_with_prefix(&sightings).chain_update(suffix).finalize().into());
-    let Claim { laws, at_ms, part, basis, lanes } = claim;
+    let Claim { laws, is_as_held, at_ms, part, basis, lanes } = claim;
     let body = Body { exporter: exporter.enrolment().clone(), at_ms, part, basis, lanes, rest };
-    let signature = exporter.sign(&body.id(laws));
-    let file = [&first_line(laws)[..], &section(&(body, signature))?, &sightings, suffix].concat();
+    let signature = exporter.sign(&body.id(laws, is_as_held));
+    let file = [&first_line(laws, is_as_held)[..], &section(&(body, signature))?, &sightings, suffix].concat();
     Fault::unless_within("the file's size in bytes", file.len() as u64, limits::FILE_BYTES)?;
     Ok(file)
 }
@@ -88,24 +91,29 @@ pub(crate) struct Sections {
 
 impl Sections {
     pub fn split(mut file: Bytes) -> Result<Sections, Fault> {
-        let Some(laws) = Laws::ALL.into_iter().find(|laws| file.starts_with(&first_line(*laws))) else {
+        let mut kinds = Laws::ALL.into_iter().flat_map(|laws| [(laws, false), (laws, true)]);
+        let Some((laws, is_as_held)) =
+            kinds.find(|(laws, is_as_held)| file.starts_with(&first_line(*laws, *is_as_held)))
+        else {
             return Err(if file.starts_with(b"twinlaw export ") { Fault::UnknownVersion } else { Fault::NotAnExport });
         };
         Fault::unless_within("the file's size in bytes", file.len() as u64, limits::FILE_BYTES)?;
-        let mut file = file.split_off(first_line(laws).len());
+        let mut file = file.split_off(first_line(laws, is_as_held).len());
         let (body, signature): (Body, [u8; 64]) = take_section(&mut file, Place::Statement)?;
-        check_statement(laws, &body, &signature).map_err(|reason| Place::Statement.invalid(reason))?;
+        check_statement(&body, &body.id(laws, is_as_held), &signature)
+            .map_err(|reason| Place::Statement.invalid(reason))?;
         let Body { exporter, at_ms, part, basis, lanes, rest } = body;
         let is_intact = Sha256::digest(&file) == rest.0;
         let sightings = take_section(&mut file, Place::Sightings)?;
-        Ok(Sections { exporter, claim: Claim { laws, at_ms, part, basis, lanes }, sightings, suffix: file, is_intact })
+        let claim = Claim { laws, is_as_held, at_ms, part, basis, lanes };
+        Ok(Sections { exporter, claim, sightings, suffix: file, is_intact })
     }
 }
 
-fn check_statement(laws: Laws, body: &Body, signature: &[u8; 64]) -> Result<(), Invalid> {
+fn check_statement(body: &Body, id: &[u8; 32], signature: &[u8; 64]) -> Result<(), Invalid> {
     let Body { exporter, part, basis, lanes, .. } = body;
     exporter.check(exporter.fleet())?;
-    exporter.verify(&body.id(laws), signature, "the statement")?;
+    exporter.verify(id, signature, "the statement")?;
     if exporter.role() == Role::Root {
         return Err(Invalid::Role { role: Role::Root, what: "an export" });
     }

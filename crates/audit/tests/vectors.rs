@@ -111,3 +111,12 @@ fn only_the_named_fleet_is_trusted() {
     let expected = FleetId([7; 32]);
     assert_eq!(Dossier::open(file, Some(expected)).unwrap_err(), Fault::OtherFleet { found, expected });
 }
+
+#[test]
+fn an_export_that_was_made_as_held_says_so_and_confirms_nothing() {
+    for (name, is_as_held) in [("plain-hold", false), ("plain-hold-as-held", true)] {
+        let dossier = Dossier::open(contents(&VALID_6, name, "export"), None).unwrap();
+        assert_eq!(dossier.as_exported().summary().contains("was made as held"), is_as_held);
+        assert_eq!(dossier.confirm(&[], 1).unwrap().is_confirmed, !is_as_held);
+    }
+}

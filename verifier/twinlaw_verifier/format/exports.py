@@ -69,14 +69,16 @@ class Export:
 
 def parse(data: bytes) -> Export:
     require(len(data) <= FILE_BYTES_MAX, "the file is larger than 1 GiB")
-    version = next((n for n in VERSIONS if data.startswith(statements.first_line(n))), None)
-    if version is None:
+    kinds = [*((version, False) for version in VERSIONS), (6, True)]
+    kind = next((it for it in kinds if data.startswith(statements.first_line(*it))), None)
+    if kind is None:
         raise Refusal("the file is not a twinlaw export of version 1 to 6")
+    version, is_as_held = kind
     reader = cbor.Reader(data)
-    reader.take(len(statements.first_line(version)))
+    reader.take(len(statements.first_line(version, is_as_held)))
     with within("statement"):
         signed = cbor.decode(reader.sized(SECTION_BYTES_MAX))
-        statement = statements.parse(signed, version, data[reader.offset :])
+        statement = statements.parse(signed, version, is_as_held, data[reader.offset :])
     with within("sightings"):
         sightings = fields.array(cbor.decode(reader.sized(SECTION_BYTES_MAX)))
     suffix = _suffix(reader, statement.exporter.fleet)

@@ -30,7 +30,7 @@ impl World {
         let runs = parts.iter().flat_map(|part| self.lane(node, part).runs().to_vec());
         Draft {
             exporter: self.identity(node).clone(),
-            claim: Claim { laws: self.laws, at_ms: self.now_ms + 60_000, part, basis, lanes },
+            claim: Claim { laws: self.laws, is_as_held: false, at_ms: self.now_ms + 60_000, part, basis, lanes },
             sightings: self.sightings.clone(),
             sealed: self.root_packs.clone(),
             others: others.collect(),

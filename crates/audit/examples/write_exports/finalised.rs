@@ -34,9 +34,17 @@ fn of_schema_6() -> World {
     world
 }
 
+fn as_held() -> Vec<u8> {
+    finalised().draft(NORTH, &[PART]).with(|draft| draft.claim.is_as_held = true)
+}
+
 pub fn valid() -> crate::Files {
     let export = |world: World| world.draft(NORTH, &[PART]).sign();
-    vec![("plain-hold", export(finalised())), ("runs-of-schema-6", export(of_schema_6()))]
+    vec![
+        ("plain-hold", export(finalised())),
+        ("plain-hold-as-held", as_held()),
+        ("runs-of-schema-6", export(of_schema_6())),
+    ]
 }
 
 pub fn invalid() -> crate::Files {
@@ -48,6 +56,7 @@ pub fn invalid() -> crate::Files {
     };
     vec![
         ("first-line-changed", in_version(b'5')),
+        ("mark-taken-off", [b"twinlaw export 6", &as_held()["twinlaw export 6 as held".len()..]].concat()),
         ("unknown-version", in_version(b'7')),
         ("unknown-schema", crate::corrected::in_schema(&draft, 7)),
     ]

@@ -45,6 +45,7 @@ impl Dossier {
                 None if all().any(|it| it.contents.revoked.contains_key(&exporter.id())) => {
                     "agrees, but is revoked".to_owned()
                 }
+                None if dossier.claim.is_as_held => "agrees, but was made as held, and does not count".to_owned(),
                 None if !plants.insert(exporter.id()) => "agrees, but is counted already".to_owned(),
                 None => {
                     earliest_ms = earliest_ms.min(at_ms);

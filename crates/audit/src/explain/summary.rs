@@ -33,6 +33,9 @@ impl View<'_> {
             self.part,
             self.status()
         ));
+        if dossier.claim.is_as_held {
+            report.line("The export was made as held. It may lack a void or a hold that the part is owed, and read better than the part is.");
+        }
         let beyond = self.whole.lane.entries() - self.lane.entries();
         if beyond > 0 {
             let (beyond, status) = (entry_count(beyond), dossier.whole_state(self.whole).status());

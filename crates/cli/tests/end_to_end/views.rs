@@ -330,6 +330,7 @@ fn no_view_at_a_tablet_lets_a_reloaded_value_end_an_escape_in_silence() {
     let export = format!("export --data bay P --basis {basis} --output P.export");
     site.run(&export).fails(&["--as-held"]);
     site.run(&format!("{export} --as-held")).ok();
+    assert!(site.run("replay P.export").stderr.contains("was made as held"));
 
     // The retest is still in the tablet's journal when the first view looks.
     load("Serial,Char,Value\nP,bore,10.02\n", "--again");

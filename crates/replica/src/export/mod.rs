@@ -27,7 +27,7 @@ pub struct ExportRequest {
     /// Where the file is to be read. It carries its lanes whole in any case.
     pub at: At,
     pub photos: bool,
-    /// The export is made even if plants owe its parts a void or a hold.
+    /// The export is made even if plants owe its parts a void or a hold, and says so if its version can.
     pub as_held: bool,
     /// The file is to be read as plants knew the part at this time, and `at` must be the latest.
     pub known_at: Option<Time>,
@@ -102,7 +102,8 @@ impl Replica {
 
         let mut lanes: Vec<_> = chosen.into_iter().map(|chosen| (chosen.part, chosen.lane.heads())).collect();
         lanes.sort_unstable();
-        let claim = Claim { laws: self.laws_at(at)?, at_ms: *now_ms, part: part.clone(), basis, lanes };
+        let claim =
+            Claim { laws: self.laws_at(at)?, is_as_held: *as_held, at_ms: *now_ms, part: part.clone(), basis, lanes };
         let write =
             |claim| twinlaw_audit::write_export(self.identity(), claim, &sightings, &suffix).map_err(Error::from);
         let Some(known_at) = known_at else { return Ok(Ok(write(claim)?)) };
