@@ -26,6 +26,10 @@ const CONNECTED_TABLETS: usize = 3_000;
 const BUDGET_BYTES: u64 = 512 << 20;
 const LOGGED_S: u64 = 48;
 
+fn name_of(part: usize) -> String {
+    format!("PN-{}/SN-{part:07}", 48_200 + part / LOT_PARTS % 50)
+}
+
 struct Fleet {
     rng: Rng,
     root: Identity,
@@ -52,8 +56,7 @@ impl Fleet {
         let ((identity, tip), mut runs) = (&mut self.writers[writer], Vec::new());
         for &part in parts {
             let (head, nonce) = (self.heads[part], self.rng.u64(..).to_le_bytes());
-            let header =
-                Header { part: format!("SN-{part:07}"), nonce, parents: head.into_iter().collect(), seen: Vec::new() };
+            let header = Header { part: name_of(part), nonce, parents: head.into_iter().collect(), seen: Vec::new() };
             let (mut run, lot) = (RunBuilder::in_schema(4, identity.id(), &header), format!("L{}", part / LOT_PARTS));
             let fields = Fields::new([("lot", &*lot), ("machine", "CMM 4")])?;
             for row in 0..rows {
@@ -189,14 +192,19 @@ fn main() -> Outcome {
 
     let mut eras = VecDeque::new();
     for lots in Vec::from_iter(0..PARTS).chunks(PARTS / 5) {
-        lots.chunks(LOT_PARTS).try_for_each(|lot| fleet.write(0, lot, 1))?;
+        for lot in lots.chunks(LOT_PARTS) {
+            let tablet = fleet.enrol()?;
+            fleet.write(tablet, lot, 1)?;
+        }
         fleet.admit()?;
         eras = [fleet.make_era(eras.back())?].into();
     }
-    fleet.drop_to(&eras[0], 0, &mut Spent::default())?;
     let (mut spent, mut dropped_s) = (Spent::default(), 0);
     for second in 1..=seconds {
         fleet.play_second(second as usize)?;
+        if second == LOGGED_S / 2 {
+            fleet.drop_to(&eras[0], 1_000 * second, &mut spent)?;
+        }
         if second % drop_gap_s == 0 {
             eras.push_back(fleet.make_era(eras.back())?);
         }
