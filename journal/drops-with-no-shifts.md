@@ -33,3 +33,33 @@ It must read 4.3 MB, and handle each run's row in the index and each lane's ends
 | Note strikes at admission | Not built. It needs a new row in the index, and the era has the list already. |
 | Find strikes in the literal bytes too | Rejected. Another encoder could put a correction in a row, and a hold would be missed. |
 | End the fetching ahead of a crowded cache | Not done. It is what keeps the latest parts at hand when an archive dies. |
+
+## What each change gained
+
+[`drop_cost`](../crates/ordered/examples/drop_cost.rs) feeds one plant the reference rates on a million parts, with 6,000 writers and a quarter of the budget. One release build had a switch for each change.
+Each column is one run of 96 s, of which the last 48 count. The cores were shared with many builds, so the figures are processor time, and are high. No catalogue's thread ran, which would have taken up to 0.05 off the strikes before.
+
+| cores | a drop each 8 s and a round each second: before | after | a drop each 24 s and no rounds: before | without the list and the cutoff | after |
+| --- | --- | --- | --- | --- | --- |
+| Strikes | 0.216 | 0.002 | 0.210 | 0.076 | 0.002 |
+| Recent parts | 0.190 | 0.187 | 0.144 | 0.158 | 0.084 |
+| Planning the rise | 0.022 | 0.017 | 0.011 | 0.009 | 0.007 |
+| Comparing, the ends and the rise | 0.030 | 0.027 | 0.015 | 0.017 | 0.014 |
+| All | **0.458** | **0.234** | **0.379** | 0.260 | **0.107** |
+
+Not waiting for the catalogue gained 0.13, and the era's list 0.07. The cutoff gained 0.07 where names overflow, as they did at full size, and nothing elsewhere.
+The names from literal bytes showed no gain in these runs. Short chains gained about 0.003, which is within the noise.
+
+## What is left
+
+**The goal of 0.1 of a core is missed.** Recent parts are now four fifths of a drop, and their profile is flat: a third looks up pages, a fifth notes runs, and a fifth tells the cache, which walks all its blocks each time.
+The benchmark's parts have little history, so its 512 kB a second may buy more look-ups than a real plant's. We did not count them. The next steps would be to charge a look-up its processor time, and to tell the cache only of differences.
+
+- Each comparison with an era still asks the index twice about each chain that has moved. A drop makes about three of those, and the benchmark one.
+- The catalogue of a busy plant now falls behind the floor and begins again there. Its thread's twentieth of a core is then wasted, and a first listing skims up to the whole log, as it did before.
+- A fleet with eras of an earlier format, or with very many struck parts, pays the 0.076.
+
+## Wrong guesses
+
+- **The overflow was nearly all of the cost of recent parts.** With no overflow they cost more, since frequent rounds do more look-ups and tell the cache more often.
+- **A small fleet would show the cost.** On shared cores its eras fell behind, and it hardly dropped any of the day's log.
