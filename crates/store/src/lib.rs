@@ -11,6 +11,7 @@ mod admit;
 mod by_writer;
 mod checksum;
 mod disk;
+mod enrolments;
 mod error;
 mod floor;
 mod index;

@@ -1,10 +1,11 @@
 use crate::by_writer::ByWriter;
+use crate::enrolments::Enrolments;
 use crate::index::Index;
 use crate::log::End;
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 use std::sync::Arc;
 use twinlaw_archive::Chain;
-use twinlaw_history::{Decree, Enrolment, Keepers, PhotoId, Tip, WriterId};
+use twinlaw_history::{Decree, Keepers, PhotoId, Tip, WriterId};
 
 /// Everything that is derived from the log up to one position. Copies share their parts, so a commit costs only what
 /// it changes. Apart from the index, it grows with the number of writers and not with history.
@@ -20,7 +21,7 @@ pub(crate) struct State {
     /// The position and the number of entries that the index's segments cover.
     pub flushed: (u64, u64),
     pub chains: ByWriter<Chain>,
-    pub enrolments: ByWriter<Enrolment>,
+    pub enrolments: Enrolments,
     pub decrees: Arc<Vec<Decree>>,
     /// The lists in each declaration that no other follows in its plant's chain, by the seal that made it.
     pub keepers: Map<(WriterId, Tip), Vec<Keepers>>,

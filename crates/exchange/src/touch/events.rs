@@ -12,7 +12,7 @@ impl Touch {
     /// None at a tablet.
     pub fn start(node: &Node) -> Option<Box<Touch>> {
         let mut touch = (node.role() == Role::Plant).then(|| Touch::new(node.me(), node.tuning().touch_round_ms))?;
-        for plant in node.view().enrolments().filter(|it| it.role() == Role::Plant) {
+        for plant in node.view().enrolled_plants() {
             node.view().tips(plant.id()).into_iter().for_each(|tip| touch.chains.on_admitted(plant.id(), tip, None));
         }
         Some(Box::new(touch))

@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_exchange::{Class, Notice, Now};
-use twinlaw_history::{Hash, Item, Role, Witness, WriterId};
+use twinlaw_history::{Hash, Item, Witness, WriterId};
 use twinlaw_replica::{Code, Error, Result};
 use twinlaw_store::LogPosition;
 
@@ -342,8 +342,7 @@ impl PlantCore {
 
     fn history_witness(&self) -> Witness {
         let (me, snapshot) = (self.replica.identity().id(), self.replica.store().snapshot());
-        let plants: BTreeSet<_> =
-            snapshot.enrolments().filter(|it| it.role() == Role::Plant).map(|it| it.id()).collect();
+        let plants: BTreeSet<_> = snapshot.enrolled_plants().map(|it| it.id()).collect();
         self.replica.with_chains(|chains| {
             let tips_of = |plant: WriterId| chains.get(&plant.0).into_iter().flatten().map(move |tip| (plant, *tip));
             let tips = plants.into_iter().filter(|plant| *plant != me).flat_map(tips_of).collect();

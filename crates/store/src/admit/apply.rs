@@ -97,7 +97,7 @@ fn extend(chain: &mut Chain, seal: Link, held: &Snapshot, unindexed: &[Row]) -> 
 pub(crate) fn register(held: &mut Snapshot, seal: Option<Link>, mention: &Mention) -> Result<()> {
     match (mention, seal) {
         (Mention::Enrolment(enrolment), _) if held.enrolment(enrolment.id()).is_none() => {
-            held.state_mut().enrolments.insert(enrolment.id(), (**enrolment).clone());
+            held.state_mut().enrolments.insert((**enrolment).clone());
         }
         (Mention::Decree(decree), _) => Arc::make_mut(&mut held.state_mut().decrees).push((**decree).clone()),
         (Mention::Keepers(keepers), Some(Link { writer, tip, .. })) => {

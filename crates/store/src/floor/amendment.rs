@@ -31,7 +31,7 @@ impl State {
         self.entries = standing.entries;
         self.flushed.1 = self.flushed.1.min(self.entries);
         self.chains = standing.chains.iter().cloned().collect();
-        standing.enrolments.iter().for_each(|it| self.enrolments.insert(it.id(), it.clone()));
+        standing.enrolments.iter().for_each(|it| self.enrolments.insert(it.clone()));
         self.decrees = Arc::new(standing.decrees.clone());
         self.keepers = standing.keepers.iter().cloned().collect();
         self.wanted_photos = WantedPhotos::default();

@@ -3,7 +3,7 @@
 use crate::{LogPosition, Result, Snapshot, Whereabouts};
 use std::collections::BTreeSet;
 use twinlaw_archive::gather;
-use twinlaw_history::{Basis, Height, Nonce, PlanId, Position, Role, Tip, WriterId};
+use twinlaw_history::{Basis, Height, Nonce, PlanId, Position, Tip, WriterId};
 
 /// The most plans of one directory whose rows are fetched ahead.
 const PLANS_MAX: usize = 20_000;
@@ -96,7 +96,7 @@ impl Snapshot {
 
     /// Cold until any plant's list of keepers can be admitted, and any order on a new part.
     pub fn touch_for_ticks(&self) -> Result<()> {
-        let plants = || self.enrolments().filter(|it| it.role() == Role::Plant).map(|it| it.id());
+        let plants = || self.enrolled_plants().map(|it| it.id());
         let adopted = plants().map(|plant| self.has_old_adoption(plant, Nonce::default()).map(drop));
         let forked = plants().filter(|plant| self.tips(*plant).len() > 1);
         let declared =

@@ -136,7 +136,12 @@ impl Snapshot {
 
     /// By ascending id.
     pub fn enrolments(&self) -> impl Iterator<Item = &Enrolment> {
-        self.state.enrolments.values()
+        self.state.enrolments.all().values()
+    }
+
+    /// The plants among those, with no walk over the tablets.
+    pub fn enrolled_plants(&self) -> impl Iterator<Item = &Enrolment> {
+        self.state.enrolments.plants()
     }
 
     /// What the roots have said, in log order.
@@ -170,8 +175,7 @@ impl Snapshot {
 
     /// The names of the plants of which some tick is held.
     pub fn plants_with_ticks(&self) -> BTreeSet<&str> {
-        let is_ticked = |it: &&Enrolment| it.role() == Role::Plant && !self.tips(it.id()).is_empty();
-        self.enrolments().filter(is_ticked).map(|it| it.name()).collect()
+        self.enrolled_plants().filter(|it| !self.tips(it.id()).is_empty()).map(|it| it.name()).collect()
     }
 
     /// The last declaration on each branch of a plant's chain, the highest last: its seal, and its lists of keepers, the

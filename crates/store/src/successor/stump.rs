@@ -46,7 +46,7 @@ impl Stump {
     pub fn state(&self, floor: End) -> State {
         let mut state = State { flushed: (floor.position, 0), ..State::default() };
         state.committed(floor);
-        self.enrolment.iter().for_each(|own| state.enrolments.insert(self.writer, own.clone()));
+        self.enrolment.iter().for_each(|own| state.enrolments.insert(own.clone()));
         if !self.chain.branches.is_empty() {
             state.chains.insert(self.writer, self.chain.clone());
         }

@@ -4,6 +4,7 @@
 //! names such a file and has only what differs from it. A new file is written once those differences have cost as much.
 
 use crate::by_writer::ByWriter;
+use crate::enrolments::Enrolments;
 use crate::state::State;
 use crate::{Disk, Error, Result, read_file, replace_file};
 use twinlaw_archive::Chain;
@@ -20,7 +21,7 @@ pub(crate) struct Writers {
     /// None if there is no file, and so nothing in these.
     pub number: Option<u64>,
     pub chains: ByWriter<Chain>,
-    pub enrolments: ByWriter<Enrolment>,
+    pub enrolments: Enrolments,
 }
 
 /// Those of `new` that `old` lacks, or has with a value that is not `same`. No writer is ever removed.
@@ -59,14 +60,14 @@ impl Writers {
 
     pub(super) fn with(mut self, (chains, enrolments): Listed) -> Writers {
         chains.into_iter().for_each(|(writer, chain)| self.chains.insert(writer, chain));
-        enrolments.into_iter().for_each(|enrolment| self.enrolments.insert(enrolment.id(), enrolment));
+        enrolments.into_iter().for_each(|enrolment| self.enrolments.insert(enrolment));
         self
     }
 
     /// What a later state has that these do not.
     pub(super) fn lacks_of(&self, state: &State) -> Listed {
         let chains = changed(&self.chains, &state.chains, Chain::eq).map(|(writer, chain)| (*writer, chain.clone()));
-        let enrolments = changed(&self.enrolments, &state.enrolments, |_, _| true).map(|(_, it)| it.clone());
+        let enrolments = changed(self.enrolments.all(), state.enrolments.all(), |_, _| true).map(|(_, it)| it.clone());
         (chains.collect(), enrolments.collect())
     }
 }

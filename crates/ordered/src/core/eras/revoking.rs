@@ -69,7 +69,7 @@ impl PlantCore {
     /// The plants that are retired or out of reach and are not revoked, if they are enough to sign an era.
     fn lost_attesters(&self) -> Option<BTreeSet<WriterId>> {
         let (me, snapshot) = (self.replica.identity().id(), self.replica.store().snapshot());
-        let enrolled = snapshot.enrolments().filter(|it| it.role() == Role::Plant).map(|it| it.id());
+        let enrolled = snapshot.enrolled_plants().map(|it| it.id());
         let mut lost = BTreeSet::from_iter(enrolled.chain(self.exchange.other_plants().keys().copied()));
         for plant in self.exchange.plants().filter(|it| it.responsive && !self.exchange.is_gone(it.enrolment.id())) {
             lost.remove(&plant.enrolment.id());

@@ -8,7 +8,7 @@ use crate::Plant;
 use std::collections::BTreeSet;
 use twinlaw_exchange::Class;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Decree, Keepers, Role, Tip, WriterId};
+use twinlaw_history::{Decree, Keepers, Tip, WriterId};
 
 /// The seals of the declarations that no longer count. It is believed only of a disk that has lost nothing.
 const CLOSED_NOTE: &str = "closed-declarations";
@@ -28,7 +28,7 @@ impl PlantCore {
         let mut closed = note.and_then(|note| Vec::<Tip>::from_cbor(&note).ok()).unwrap_or_default();
         let highest = snapshot.declarations(me.id()).last().map(|(tip, _)| tip);
         closed.retain(|tip| Some(*tip) != highest);
-        let lives = snapshot.enrolments().filter(|it| it.role() == Role::Plant && it.name() == me.name());
+        let lives = snapshot.enrolled_plants().filter(|it| it.name() == me.name());
         let declarations = lives.flat_map(|it| snapshot.declarations(it.id()).map(|declared| (it.id(), declared)));
         let declared = |(plant, (tip, lists)): (_, (_, &[Keepers]))| Declared {
             plant,

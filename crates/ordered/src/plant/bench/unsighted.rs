@@ -6,7 +6,7 @@ use crate::plant::budget::needs_warming;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_archive::gather;
-use twinlaw_history::{KeyId, Nonce, Role, Run};
+use twinlaw_history::{KeyId, Nonce, Run};
 use twinlaw_laws::{Judgement, Order};
 use twinlaw_replica::Result;
 
@@ -80,7 +80,7 @@ impl Bench<'_> {
     pub fn write_unsighted(&mut self, nonce: Nonce, order: &Arc<Order>, judgement: Judgement) -> Result<Vec<Arc<Run>>> {
         self.closed.extend(judgement.writes.iter().map(|write| write.part.clone()));
         let snapshot = &self.moment.snapshot;
-        let plants = snapshot.enrolments().filter(|it| it.role() == Role::Plant).map(|it| it.id());
+        let plants = snapshot.enrolled_plants().map(|it| it.id());
         let last_seal = |plant| Some((plant, snapshot.tips(plant).iter().map(|tip| tip.number).max()?));
         let held = Vec::from_iter(plants.filter_map(last_seal).take(CHAIN_MARKS_MAX / judgement.writes.len()));
         self.write_under(nonce, order, judgement, &held)
