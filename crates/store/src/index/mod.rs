@@ -193,11 +193,27 @@ impl Index {
         Ok(found)
     }
 
-    /// A row in memory with this key and number that passes `test`. The newest layers are looked at first.
-    pub fn find_recent(&self, key: u64, number: u64, test: impl Fn(&Row) -> bool) -> Option<Row> {
+    /// A row with this packed key and number, for a record at or after `after`, that passes `test`. The newest layers are
+    /// looked at first, and none beyond the one that has it.
+    pub fn find_newest(
+        &self,
+        key: u64,
+        number: u64,
+        after: LogPosition,
+        test: impl Fn(&Row) -> bool,
+    ) -> Result<Option<Row>> {
+        debug_assert!(Keys::is_packed(key));
+        let test = |row: &Row| row.position() >= after && test(row);
         let buckets =
             self.memory.iter().rev().filter_map(|layer| Some(Bucket { key, rows: layer.bucket(key)?, source: None }));
-        buckets.flat_map(|bucket| bucket.rows(number..=number).unwrap_or_default()).copied().find(test)
+        let mut found = buckets.flat_map(|bucket| bucket.rows(number..=number).unwrap_or_default()).copied().find(test);
+        for segment in self.segments.iter().rev().take_while(|segment| segment.info.end > after.0) {
+            if found.is_some() {
+                break;
+            }
+            segment.find_packed(key, number..=number, |row| found = found.or(Some(row).filter(test)))?;
+        }
+        Ok(found)
     }
 
     /// For each of the sorted `keys`, by its index, visits each layer that may have rows of it. None may be

@@ -58,15 +58,8 @@ impl Snapshot {
 
     pub(crate) fn seal_row(&self, writer: WriterId, tip: Tip) -> Result<Option<Row>> {
         let (key, print) = (self.keys().key(Topic::Seal, &writer.0), self.keys().print(&tip.id.0));
-        // Nearly every seal that is asked about is a moment old, and each segment would cost a search.
-        if let Some(row) = self
-            .state
-            .index
-            .find_recent(key, tip.number.0, |row| row.print() == print && row.position() >= self.floor_position())
-        {
-            return Ok(Some(row));
-        }
-        Ok(self.seal_rows(writer, tip.number.0, tip.number.0)?.into_iter().find(|row| row.print() == print))
+        // Nearly every seal that is asked about is recent, and each segment costs a search.
+        self.watch(self.state.index.find_newest(key, tip.number.0, self.floor_position(), |row| row.print() == print))
     }
 
     pub(crate) fn seal_rows(&self, writer: WriterId, first: u64, last: u64) -> Result<Vec<Row>> {
