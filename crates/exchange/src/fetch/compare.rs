@@ -15,6 +15,10 @@ const LIST_WRITERS_MAX: usize = 8;
 /// Tips that are listed for tablets in one batch of calls. A question of a few bytes can ask for all of them, and the
 /// answers wait in memory until the batch ends.
 const BATCH_TIPS_MAX: usize = 500_000;
+/// A shown tip that is older than this node's own is nearly always one that it holds, but only the index can tell that from a
+/// fork. A peer that lags shows thousands in every comparison. So of those in one message of a probe, only this many are
+/// looked up, drawn at random. A fork differs for good, so every later comparison shows it again.
+const OLDER_TIPS_MAX: usize = 64;
 
 impl Span {
     fn prefix(&self) -> Prefix {
@@ -24,6 +28,14 @@ impl Span {
 
     fn is_question(&self) -> bool {
         matches!(self, Span::Hashes { .. } | Span::Tips { ask: true, .. })
+    }
+
+    /// Its hashes or tips, each of which costs both ends about the same.
+    fn items(&self) -> usize {
+        match self {
+            Span::Hashes { .. } => 16,
+            Span::Tips { tips, .. } => tips.len(),
+        }
     }
 }
 
@@ -81,6 +93,16 @@ pub(crate) fn turn(chains: &mut ChainFrontier, spans: Vec<Span>) -> (Vec<Span>, 
     (answer, shown)
 }
 
+/// The `shown` tips, with no more than [`OLDER_TIPS_MAX`] of those that are older than one of this node's.
+fn sample_older(chains: &ChainFrontier, shown: Vec<ChainTip>, rng: &mut fastrand::Rng) -> Vec<ChainTip> {
+    let is_older = |(writer, tip): &ChainTip| {
+        chains.get(&writer.0).is_some_and(|ours| ours.iter().any(|own| own.number > tip.number))
+    };
+    let (older, mut kept): (Vec<_>, Vec<_>) = shown.into_iter().partition(is_older);
+    kept.extend(rng.choose_multiple(older, OLDER_TIPS_MAX));
+    kept
+}
+
 /// A whole comparison with no link, for tests and measurements: what each side learned, the turns, and their bytes.
 pub fn converse(sides: &mut [ChainFrontier; 2]) -> ([BTreeSet<ChainTip>; 2], usize, usize) {
     let hash = sides[0].history_hash();
@@ -111,7 +133,7 @@ impl Fetch {
         node.send(link, &Message::Compare { opening: true, spans });
     }
 
-    /// Returns the tips that the peer has shown, and whether the comparison is over.
+    /// Returns the tips that the peer has shown and that are to be looked up, and whether the comparison is over.
     pub fn on_compare(
         &mut self,
         node: &mut Node,
@@ -128,11 +150,20 @@ impl Fetch {
         if asked && is_tablet && self.listed_tips > BATCH_TIPS_MAX {
             return Err("too many comparisons are under way here; try again later");
         }
-        let (spans, shown) = node.chains(|chains| turn(chains, spans));
-        self.probes.on_shown(if opening { 0 } else { shown.len() });
+        let heard_items = spans.iter().map(Span::items).sum::<usize>();
+        let (spans, mut shown) = node.chains(|chains| turn(chains, spans));
+        if !opening {
+            self.probes.on_shown(shown.len());
+        }
+        if !opening && shown.len() > OLDER_TIPS_MAX {
+            let mut rng = node.rng().fork();
+            shown = node.chains(|chains| sample_older(chains, shown, &mut rng));
+        }
         let listed = |span: &Span| if let Span::Tips { tips, .. } = span { tips.len() } else { 0 };
         self.listed_tips += spans.iter().map(listed).sum::<usize>();
         let finished = !spans.iter().any(Span::is_question);
+        let (now_ms, items) = (node.now_ms(), heard_items + spans.iter().map(Span::items).sum::<usize>());
+        node.behind_mut(link).into_iter().for_each(|behind| behind.respite.on_turn(now_ms, items, finished));
         if asked {
             node.send(link, &Message::Compare { opening, spans });
         }
@@ -179,6 +210,24 @@ mod tests {
             let (learned, ..) = converse(&mut sides);
             assert_eq!(learned, [&all[1] - &all[0], &all[0] - &all[1]], "seed {seed}");
         }
+    }
+
+    #[test]
+    fn a_probe_keeps_every_newer_tip_and_a_few_older_ones_of_which_none_is_left_out_for_good() {
+        let (mut rng, mut chains) = (fastrand::Rng::with_seed(1), ChainFrontier::default());
+        let shown = Vec::from_iter((0..1_200).map(|_| (WriterId(random(&mut rng)), random_tip(&mut rng))));
+        // Of these chains this node has none, a fork of the same height, less and more.
+        for ((writer, tip), step) in shown[50..].iter().zip([0; 50].into_iter().chain([-1; 100]).chain([1; 1_000])) {
+            let number = SealNumber(tip.number.0.saturating_add_signed(step));
+            chains.set(writer.0, vec![Tip { number, id: SealId(random(&mut rng)) }]);
+        }
+        let mut seen = BTreeSet::new();
+        for _ in 0..250 {
+            let kept = BTreeSet::from_iter(sample_older(&chains, shown.clone(), &mut rng));
+            assert!(shown[..200].iter().all(|tip| kept.contains(tip)) && kept.len() == 200 + OLDER_TIPS_MAX);
+            seen.extend(kept);
+        }
+        assert_eq!(seen.len(), shown.len());
     }
 
     #[test]

@@ -2,6 +2,9 @@
 //!
 //! Pushes and announcements bring most history. Whatever those miss (a broken link, a dead writer, a dropped message) is
 //! found in this way, and fetched from any node that has it.
+//!
+//! A comparison costs most just when one of its ends has fallen behind, and so has the least time. So a link is not probed while it
+//! has a comparison under way, nor for a [`Respite`] afterwards.
 
 use super::Fetch;
 use crate::link::Link;
@@ -21,6 +24,30 @@ const DIFFERING_MAX: u64 = 100;
 /// A peer is favoured for this long after its last stream brought something. Every plant would otherwise go on favouring the
 /// one that it first caught up with.
 const FAVOURED_MS: u64 = 10_000;
+/// The respite for each hash or tip that a comparison carried. Each end spends about a microsecond on one.
+const RESPITE_US_PER_ITEM: u64 = 50;
+/// Well below the patience with a mate, which brings a backlog only when it is probed.
+const RESPITE_MS_MAX: u64 = 1_000;
+
+/// The time in which a link is not probed.
+#[derive(Debug, Default)]
+pub(super) struct Respite {
+    until_ms: u64,
+    /// The hashes and tips of the comparison that is under way.
+    items: u64,
+}
+
+impl Respite {
+    /// This node has taken a turn of a comparison, whichever end began it. Both ends see the last turn.
+    pub fn on_turn(&mut self, now_ms: u64, items: usize, is_last: bool) {
+        self.items += items as u64;
+        self.until_ms = now_ms
+            + match is_last {
+                true => RESPITE_MS_MAX.min(std::mem::take(&mut self.items) * RESPITE_US_PER_ITEM / 1_000),
+                false => PROBE_MS_MAX,
+            };
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Probes {
@@ -45,12 +72,16 @@ impl Probes {
 
 fn can_probe(node: &Node, link: &Link) -> bool {
     let idle = link.greeted && !link.opening.comparing && !link.behind.is_streaming();
+    let idle = idle && node.now_ms() >= link.behind.respite.until_ms;
     // A plant leaves it to a tablet to keep asking, since it may have thousands of them.
     let is_ours_to_ask = node.role() == Role::Tablet || link.mesh;
     idle && link.peer_whole && !link.once && is_ours_to_ask && link.is_responsive(node.now_ms())
 }
 
 fn probe(node: &mut Node, id: LinkId) {
+    // A peer that is level does not answer, and one that is slow must not find a heap of probes.
+    let until_ms = node.now_ms() + node.tuning().probe_ms;
+    node.behind_mut(id).into_iter().for_each(|behind| behind.respite.until_ms = until_ms);
     node.send(id, &Message::Probe(node.chains(|chains| chains.history_hash())));
 }
 
@@ -70,9 +101,14 @@ impl Fetch {
         if !node.is_whole() || now_ms < self.probes.looked_ms + node.tuning().probe_ms {
             return;
         }
-        // A plant that lags gets ticks in no other way.
-        let gap_ms = (self.under_way(holders) * PROBE_MS_PER_SUFFIX).max(self.probes.differing * PROBE_MS_PER_TIP);
-        let gap_ms = if self.is_lagging(node) { 0 } else { gap_ms };
+        let tips_gap_ms = self.probes.differing * PROBE_MS_PER_TIP;
+        let has_stream = || node.mesh().iter().any(|id| node.link(*id).is_some_and(|it| it.behind.is_streaming()));
+        let gap_ms = match self.is_lagging(node) {
+            // A plant that lags gets ticks in no other way. But while its stream runs, every peer only shows what that brings.
+            true if has_stream() => tips_gap_ms,
+            true => 0,
+            false => tips_gap_ms.max(self.under_way(holders) * PROBE_MS_PER_SUFFIX),
+        };
         let probes = &mut self.probes;
         probes.looked_ms = now_ms;
         if now_ms < probes.probed_ms + PROBE_MS_MAX.min(gap_ms) {

@@ -3,6 +3,7 @@
 use super::backlog::{Left, awaits_nearer};
 use super::lag::{all_seals_behind, are_far};
 use super::pace::{gives_way, is_slow};
+use super::probe::Respite;
 use super::{Fetch, Haste, Pressure};
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
@@ -40,6 +41,7 @@ pub(crate) struct Behind {
     pub(super) slow_since_ms: Option<u64>,
     /// This node has left the stream for a quicker link's, which is no failure.
     pub(super) is_broken_off: bool,
+    pub(super) respite: Respite,
 }
 
 impl Behind {

@@ -1,9 +1,9 @@
 use super::*;
 use crate::LinkId;
 use crate::level::FIRST_TIP;
-use crate::message::{ChainTip, Message};
+use crate::message::{ChainTip, Message, Span};
 use crate::wiring::bench::Bench;
-use twinlaw_history::{Role, WriterId};
+use twinlaw_history::{Prefix, Role, WriterId};
 
 fn tip(writer: u8) -> ChainTip {
     (WriterId([writer; 32]), FIRST_TIP)
@@ -91,4 +91,25 @@ fn a_plant_that_is_short_of_time_for_orders_spaces_its_shifts_and_takes_the_awai
     fetch.spacing.ms_per_mib = 0;
     bench.pass(40);
     assert_eq!(start_pulls(&mut fetch, &mut bench).len(), 6);
+}
+
+#[test]
+fn a_link_is_not_probed_during_a_comparison_nor_for_a_while_after_a_large_one() {
+    let (mut bench, mut fetch) = (Bench::new(Role::Plant), Fetch::default());
+    let link = bench.link(Role::Plant);
+    // Each look is a whole gap between probes after the last.
+    let probes = |fetch: &mut Fetch, bench: &mut Bench, looks| {
+        for _ in 0..looks {
+            bench.pass(crate::Tuning::default().probe_ms);
+            fetch.probe_if_due(bench.node(), &Holders::default());
+        }
+        bench.sent().iter().filter(|(_, message)| matches!(message, Message::Probe(_))).count()
+    };
+    assert_eq!(probes(&mut fetch, &mut bench, 3), 3);
+    let hashes = Span::Hashes { prefix: Prefix::default(), children: Box::new([1; 256]) };
+    assert!(matches!(fetch.on_compare(bench.node(), link, true, vec![hashes]), Ok((_, false))));
+    assert_eq!(probes(&mut fetch, &mut bench, 10), 0);
+    let tips = Span::Tips { prefix: Prefix::default(), tips: vec![tip(1); 14_000], ask: false };
+    assert!(matches!(fetch.on_compare(bench.node(), link, true, vec![tips]), Ok((_, true))));
+    assert_eq!([2, 2].map(|looks| probes(&mut fetch, &mut bench, looks)), [0, 2]);
 }

@@ -135,6 +135,22 @@ fn a_backlog_crosses_to_a_site_once() {
 }
 
 #[test]
+fn mates_that_wait_for_their_hub_probe_it_only_a_few_times_a_second() {
+    let (mut world, plants) = split_sites();
+    let (from, to) = plants.split_at(3);
+    from.iter().for_each(|from| to.iter().for_each(|to| world.set_rate(*from, *to, 20)));
+    world.heal();
+    world.run_for(1_500);
+    world.take_traffic();
+    world.run_for(3_000);
+    let traffic = world.take_traffic();
+    let probes = Vec::from_iter(to.iter().map(|plant| traffic[plant]["Probe"]));
+    println!("{probes:?} probes");
+    assert!(!are_level(&world, to) && probes.iter().all(|count| *count < 80), "{probes:?}");
+    assert!(world.run_until(60_000, |world| are_level(world, &plants)));
+}
+
+#[test]
 fn any_plant_that_alone_can_reach_a_backlog_fetches_it_for_its_site() {
     for reaching in 3..7 {
         let (mut world, plants) = split_sites();
