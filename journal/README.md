@@ -145,6 +145,7 @@ For a first look, read these in order:
 - [No scheduler: a pool for each class, and the kernel's idle class](idle-class.md)
 - [Why a storm refused orders](storm-refusals.md)
 - [A hub's mates fetched a backlog one and a half times](mates-after-a-split.md)
+- [Comparing took the cores of a site that had fallen behind](comparing-while-behind.md)
 - [Why ticks were late in a storm, though shifts were in the idle class](one-core-for-ticks.md)
 - [A hub on a slow line](slow-hub.md)
 - [A busy site keeps a beat](beats.md)
