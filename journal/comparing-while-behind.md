@@ -15,7 +15,7 @@ The 39 others are no burden either: each probes one peer at random, so a plant g
 
 | change | what it bounds |
 | --- | --- |
-| **Respite.** A link is not probed during a comparison, nor afterwards for 50 µs for each hash or tip that it carried, up to 1 s. A probe with no answer counts for 300 ms. | With 6,000 chains differing, about one comparison a second on a link |
+| **Respite.** A plant that lags probes no link during a comparison, nor afterwards for 50 µs for each hash or tip that it carried, up to 1 s. A probe with no answer counts for 300 ms. | With 6,000 chains differing, about one comparison a second on a link |
 | **Sample.** Of the older tips in one message of a probe, 64 are looked up, drawn at random. The comparison that opens a link, or follows a short stream, still looks up all. | Look-ups do not grow with the lag. A fork differs for good, so a later comparison finds it. |
 | **Gap.** While its stream runs, a lagging plant leaves up to 1 s between its own probes, in place of 0.3 s. | Tips that every link would collect, and that the stream brings anyway |
 | **Newest.** The search for a seal stops at the newest segment that has it. | A recent seal costs one or two segments |
@@ -42,6 +42,9 @@ Any change gives a seed another course, so the figures vary much from run to run
 - **The gains of the sample and of the shorter search are not measured.** They save only computing, and the cores were shared and so full that one run's real time varied twofold. The simulator's index is also far smaller than a real plant's.
   At 3,000 older tips the sample spares 98% of the look-ups, by arithmetic.
 - Computing takes no virtual time, so the simulator cannot show the heap of probes that slows a hub further. None of this has run at full size.
+
+The respite first held for every plant, and the figures above are of that build. It changed whom a healthy plant probes, and a scripted test of a slow hub then saw 4,085 bytes from a mate, where it allows 4,000.
+A healthy plant's gaps already grow with what differs, so the respite now holds only while a plant lags.
 
 We did not build a cache of tips that are known to be held. It would be exact, but a peer that is catching up shows other tips each time, and it would need ending whenever the index is damaged.
 

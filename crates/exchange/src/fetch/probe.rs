@@ -3,8 +3,8 @@
 //! Pushes and announcements bring most history. Whatever those miss (a broken link, a dead writer, a dropped message) is
 //! found in this way, and fetched from any node that has it.
 //!
-//! A comparison costs most just when one of its ends has fallen behind, and so has the least time. So a link is not probed while it
-//! has a comparison under way, nor for a [`Respite`] afterwards.
+//! A comparison costs most just when one of its ends has fallen behind, and so has the least time. A plant that lags also probes
+//! most often. So it does not probe a link that has a comparison under way, nor for a [`Respite`] afterwards.
 
 use super::Fetch;
 use crate::link::Link;
@@ -29,7 +29,7 @@ const RESPITE_US_PER_ITEM: u64 = 50;
 /// Well below the patience with a mate, which brings a backlog only when it is probed.
 const RESPITE_MS_MAX: u64 = 1_000;
 
-/// The time in which a link is not probed.
+/// The time in which a plant that lags does not probe a link.
 #[derive(Debug, Default)]
 pub(super) struct Respite {
     until_ms: u64,
@@ -38,6 +38,10 @@ pub(super) struct Respite {
 }
 
 impl Respite {
+    fn is_over(&self, now_ms: u64) -> bool {
+        now_ms >= self.until_ms
+    }
+
     /// This node has taken a turn of a comparison, whichever end began it. Both ends see the last turn.
     pub fn on_turn(&mut self, now_ms: u64, items: usize, is_last: bool) {
         self.items += items as u64;
@@ -72,7 +76,6 @@ impl Probes {
 
 fn can_probe(node: &Node, link: &Link) -> bool {
     let idle = link.greeted && !link.opening.comparing && !link.behind.is_streaming();
-    let idle = idle && node.now_ms() >= link.behind.respite.until_ms;
     // A plant leaves it to a tablet to keep asking, since it may have thousands of them.
     let is_ours_to_ask = node.role() == Role::Tablet || link.mesh;
     idle && link.peer_whole && !link.once && is_ours_to_ask && link.is_responsive(node.now_ms())
@@ -93,7 +96,7 @@ impl Fetch {
     pub fn probe_if_due(&mut self, node: &mut Node, holders: &Holders) {
         let now_ms = node.now_ms();
         if let Some(mate) = node.mesh().iter().find_map(|id| node.link(*id)?.behind.left_to()) {
-            if node.link(mate).is_some_and(|link| can_probe(node, link)) {
+            if node.link(mate).is_some_and(|link| can_probe(node, link) && link.behind.respite.is_over(now_ms)) {
                 probe(node, mate);
             }
             return;
@@ -103,7 +106,8 @@ impl Fetch {
         }
         let tips_gap_ms = self.probes.differing * PROBE_MS_PER_TIP;
         let has_stream = || node.mesh().iter().any(|id| node.link(*id).is_some_and(|it| it.behind.is_streaming()));
-        let gap_ms = match self.is_lagging(node) {
+        let is_lagging = self.is_lagging(node);
+        let gap_ms = match is_lagging {
             // A plant that lags gets ticks in no other way. But while its stream runs, every peer only shows what that brings.
             true if has_stream() => tips_gap_ms,
             true => 0,
@@ -115,7 +119,7 @@ impl Fetch {
             return;
         }
         (probes.probed_ms, probes.count, probes.differing) = (now_ms, probes.count + 1, 0);
-        let peers = node.link_ids(|link| can_probe(node, link));
+        let peers = node.link_ids(|link| can_probe(node, link) && (!is_lagging || link.behind.respite.is_over(now_ms)));
         let fruitful = probes.fruitful.filter(|(_, since_ms)| now_ms < since_ms + FAVOURED_MS).map(|(id, _)| id);
         let fruitful = fruitful.filter(|id| probes.count.is_multiple_of(2) && peers.contains(id));
         if let Some(id) = fruitful.or_else(|| node.rng().choice(peers)) {

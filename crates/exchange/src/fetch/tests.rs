@@ -94,8 +94,8 @@ fn a_plant_that_is_short_of_time_for_orders_spaces_its_shifts_and_takes_the_awai
 }
 
 #[test]
-fn a_link_is_not_probed_during_a_comparison_nor_for_a_while_after_a_large_one() {
-    let (mut bench, mut fetch) = (Bench::new(Role::Plant), Fetch::default());
+fn a_plant_that_lags_probes_no_link_during_a_comparison_nor_for_a_while_after_a_large_one() {
+    let (mut bench, mut fetch) = (Bench::new(Role::Plant), Fetch { lagging_until_ms: u64::MAX, ..Fetch::default() });
     let link = bench.link(Role::Plant);
     // Each look is a whole gap between probes after the last.
     let probes = |fetch: &mut Fetch, bench: &mut Bench, looks| {
