@@ -48,7 +48,7 @@ Each column is one run of 96 s, of which the last 48 count. The cores were share
 | All | **0.458** | **0.234** | **0.379** | 0.260 | **0.107** |
 
 Not waiting for the catalogue gained 0.13, and the era's list 0.07. The cutoff gained 0.07 where names overflow, as they did at full size, and nothing elsewhere.
-The names from literal bytes showed no gain in these runs. Short chains gained about 0.003, which is within the noise.
+The names from literal bytes gained nothing in these runs, for the reason below, and have not been timed since. Short chains gained about 0.003, which is within the noise.
 
 ## What is left
 
@@ -63,3 +63,5 @@ The benchmark's parts have little history, so its 512 kB a second may buy more l
 
 - **The overflow was nearly all of the cost of recent parts.** With no overflow they cost more, since frequent rounds do more look-ups and tell the cache more often.
 - **A small fleet would show the cost.** On shared cores its eras fell behind, and it hardly dropped any of the day's log.
+- **Right names show that the short way was taken.** The header's decoder also looks at the first entry, so each frame of file rows fell back to being expanded.
+  A profile showed that. A test now reads the names of a pack whose frames cannot be expanded.

@@ -154,9 +154,9 @@ impl Pack {
             return self.skim(|_, part, _| visit(part));
         }
         for span in self.head.spans() {
-            let headers = stencil::literal_headers(&self.bytes[span.bytes.clone()], span.raw_len);
-            match headers.filter(|headers| headers.len() == span.node.leaves.len()) {
-                Some(headers) => headers.iter().for_each(|header| visit(&header.part)),
+            let parts = stencil::literal_parts(&self.bytes[span.bytes.clone()], span.raw_len);
+            match parts.filter(|parts| parts.len() == span.node.leaves.len()) {
+                Some(parts) => parts.iter().for_each(|part| visit(part)),
                 None => self.skim_frame(span, |_, header, _| visit(&header.part))?,
             }
         }

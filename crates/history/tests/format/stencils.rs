@@ -102,6 +102,20 @@ fn runs_come_back_to_the_byte_however_odd_their_measurements_are() {
 }
 
 #[test]
+fn the_parts_of_a_shift_are_read_with_no_stencil() {
+    let fleet = Fleet::new(1);
+    let runs = shift(&fleet, &mut Oddity(Rng::with_seed(1), 0), (64, 100), true);
+    let pack = sealed(&fleet.tablet, runs.iter().cloned().map(Item::Run));
+    let mut bytes = pack.bytes().to_vec();
+    // Each frame now names a stencil that the pack lacks.
+    pack.head().spans().iter().for_each(|span| bytes[span.bytes.start + 1] = 23);
+    let (pack, mut parts) = (Pack::parse(bytes.into(), fleet.id()).unwrap(), Vec::new());
+    assert!(pack.skim(|_, _, _| ()).is_err());
+    pack.skim_parts(|part| parts.push(part.to_owned())).unwrap();
+    assert!(parts.iter().eq(runs.iter().map(Run::part)));
+}
+
+#[test]
 fn a_measurement_takes_little_more_than_its_noise() {
     let fleet = Fleet::new(1);
     for is_from_file in [false, true] {

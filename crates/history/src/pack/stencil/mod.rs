@@ -23,10 +23,10 @@ mod write;
 pub(super) use write::Encoder;
 
 use super::compression;
+use crate::Invalid;
 use crate::cbor::{Codec, Malformed, Reader};
 use crate::entry::Measurements;
 use crate::item::in_own_run;
-use crate::{Header, Invalid};
 use bytes::Bytes;
 use checker::Checker;
 use expand::Stencil;
@@ -82,23 +82,25 @@ fn is_stencilled(stored: &[u8], raw_len: usize) -> bool {
     stored.len() != raw_len && stored.first() == Some(&BLOCK_HEAD)
 }
 
-/// The headers of the sealer's own runs among a stencilled frame's literal bytes. It reads no stencil and no row.
+/// The parts of the sealer's own runs among a stencilled frame's literal bytes. It reads no stencil and no row.
 /// None for any other frame, and if the rows are not whole entries.
-pub(super) fn literal_headers(stored: &[u8], raw_len: usize) -> Option<Vec<Header>> {
+pub(super) fn literal_parts(stored: &[u8], raw_len: usize) -> Option<Vec<String>> {
     let frame = Block::parse(stored).ok().filter(|it| is_stencilled(stored, raw_len) && it.outline_len <= raw_len)?;
     let outline = compression::decompress(frame.outline, frame.outline_len).ok()?;
-    let (mut r, mut headers) = (Reader::new(&outline), Vec::new());
+    let (mut r, mut parts) = (Reader::new(&outline), Vec::new());
     r = Reader::new(r.array_of(7).and_then(|()| r.bytes()).ok()?);
     while !r.is_done() {
         match in_own_run(r.rest()) {
             Some(run) => {
+                // `Header::decode` would also look at the run's first entry, which is not here.
                 r = Reader::new(run);
-                headers.push(Header::decode(&mut r).ok()?);
+                let mut header = Reader::new(r.skip_over().ok()?);
+                parts.push(header.array().and_then(|_| header.uint()).and_then(|_| header.text()).ok()?.to_owned());
             }
             None => r.skip().ok()?,
         }
     }
-    Some(headers)
+    Some(parts)
 }
 
 pub(super) struct Expanded<'a> {
