@@ -461,7 +461,8 @@ def is_in_the_way(judge: Judge, release: Json) -> bool:
         is_there = stays_queued(order) or judge.losses.left_by(order) > release["t1"]
         return bool(is_behind and is_there and max(order["t0"], release["t0"]) + BEHIND_S < release["t1"])
 
-    there = (it for it in judge.record.of("order") if (it["node"], it["life"]) == (release["node"], release["life"]))
+    orders = judge.record.of("order") + judge.reuses
+    there = (it for it in orders if (it["node"], it["life"]) == (release["node"], release["life"]))
     waiting = filter(has_waited, (it for it in there if it["t0"] < release["t1"]))
     blocked = parts_of(release)
     for order in (it for it in sorted(waiting, key=lambda it: it["t0"]) if parts_of(it) & blocked):

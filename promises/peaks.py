@@ -24,7 +24,9 @@ def backlog(nemesis: Nemesis) -> None:
         nemesis.copy(it)
     side, first = [plant], len(fleet.events)
     if kind in CUTS:
-        side = nemesis.split(rng.choice([side, [it for it in fleet.plants if it.site == plant.site]]), kind)
+        site = [it for it in fleet.plants if it.site == plant.site]
+        # Unless the others are a majority, their clients wait for releases, and give too few orders.
+        side = nemesis.split(rng.choice([side, site if 2 * len(site) < len(fleet.plants) else side]), kind)
     else:
         nemesis.hit(plant, kind)
 

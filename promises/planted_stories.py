@@ -195,6 +195,13 @@ def a_release_is_refused_for_a_hold_that_no_longer_waits(story: Story, wrong: bo
 
 
 @breaks("P9 out-of-touch")
+def a_release_is_refused_before_a_reused_key_has_waited(story: Story, wrong: bool) -> None:
+    story.split(["plant-0"], 0, 99)
+    story.call("reuse", "plant-0", 10.1, 9, key=story.order("plant-0", 5)["key"], code=409)
+    story.refusal(10, 0.5 if wrong else 1.2)
+
+
+@breaks("P9 out-of-touch")
 def a_plant_that_can_hear_over_half_refuses(story: Story, wrong: bool) -> None:
     story.split(story.plants[: len(story.plants) // 2 + wrong], 0, 99)
     story.refusal(1, 30)
