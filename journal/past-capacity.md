@@ -65,6 +65,7 @@ Loading beside the ticks had [lost before](order-queue.md), with holds alone, an
 ## What is left
 
 - **Holds wait in sockets.** The API's thread cannot tell a hold from another request on an open connection until it has read both. While that thread is full, a hold waits a whole round. The times above also include the generator's read, which waits there again.
+- **Dropped parts.** A later working day at full size, without these changes, left the largest plant deciding 80 to 130 orders a second once drops had reached the day's own log. Its queue waited for ranged reads of an archive whose server was full. Nothing here mends that.
 - **Niceness does not protect ticks from drops.** In one second of the working day, drops' threads at a niceness of 5 ran 0.41 s and waited 0.35, while the state machine ran 0.16 s and waited 0.79.
   [The idle class](one-core-for-ticks.md) mends that for shifts. We did not put late drops into it: their helper threads would stay there unwatched, and the disk's budget is missed already. It could not be measured on shared cores.
 
