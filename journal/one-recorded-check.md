@@ -125,7 +125,7 @@ Five more places were weaker. They were looked at again before [the last runs](t
 
 | weaker | now |
 | --- | --- |
-| Only the patient callers' calls had to be answered in a minute. In `faults/` every call had to be. | Of the reads whose callers give up, half keep their links, and must be answered in a minute. The other half still hang up, which is a fault that `faults/` lacked. **Writes are still awaited only by the patient callers,** since the checks of turns and losses go by when a writer hung up. |
+| Only the patient callers' calls had to be answered in a minute. In `faults/` every call had to be. | Of the reads whose callers give up, half keep their links, and must be answered in a minute. CI leaves that out, since it would time an unoptimised build. The other half still hang up, which is a fault that `faults/` lacked. **Writes are still awaited only by the patient callers,** since the checks of turns and losses go by when a writer hung up. |
 | A page of the feed bound later reads only by one of its changes. | It binds them by each change of a followed part. |
 | `turns` and the struck values had only violations that need a coincidence, which CI passes over. | Each of the four checks has a story. |
 | A cursor that was taken after a leap was not held to [the rule](../spec/api.md) that the plant has all that the cursor showed. | It is, with a story. |

@@ -176,7 +176,8 @@ class Node:
             answer = response.read()
         except (OSError, http.client.HTTPException) as error:
             is_read = method == "GET" or path in POSTED_READS
-            if isinstance(error, TimeoutError) and is_read and self.local.link.sock and random.random() < 0.5:
+            is_awaited = is_read and random.random() < self.fleet.theme.awaited_reads
+            if isinstance(error, TimeoutError) and is_awaited and self.local.link.sock:
                 threading.Thread(
                     target=self.wait_on, args=(self.local.link.sock.dup(), stamp, url), daemon=True
                 ).start()

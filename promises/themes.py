@@ -35,6 +35,7 @@ class Theme:
     order_rate: float = 150  # Plain orders a second.
     hosts: tuple[str, ...] = ()  # Each runs a share of the fleet, as `hosts.py` says.
     seconds: float = 40  # Of load and faults.
+    awaited_reads: float = 0.5  # Of the reads whose callers give up, this share must still be answered in a minute.
     frayed: float = 0.25
     aimed: dict[str, float] = field(default_factory=dict)
     once: tuple[str, ...] = ()
