@@ -36,3 +36,52 @@ A model that wrote none of the product listed the manual's promises, and played 
 | Dated exports | **They had met none.** An auditor now asks for them in `lost-cause`, `lots`, `years`, `eras-restores`, `eras-sick`, `hubs` and `direct`. |
 
 No check shows that a mechanism was used in a run, only that the answers were right.
+
+## Before the last changes
+
+Each run had six cores of its own, while the other cores compiled. The seeds are from 1611001 up, and the table gives their last two digits.
+Most of these themes had never been played to the end. `a3b62611` was a plain release build, and `cc89ba68` had no link-time optimisation.
+
+| theme | seed | build | verdict |
+| --- | --- | --- | --- |
+| `writers` | 04 | `cc89ba68` | All held. |
+| `eras-disaster` | 05 | `cc89ba68` | All held. |
+| `hubs` | 08 | `cc89ba68` | All held. |
+| `peak` | 09 | `cc89ba68` | All held. |
+| `flood` | 11 | `cc89ba68` | All held. |
+| `years` | 01 | `a3b62611` | `P9 out-of-touch` broke once by (1), and `errors have a cause` once by (2). |
+| `lost-side` | 02 | `a3b62611` | `errors have a cause` broke once by (2). |
+| `photos-buckets` | 03 | `a3b62611` | `archive mend` ran out of its 90 s, and five checks broke, by (3). `needs no archive` broke by (a). |
+| `photos-buckets` | 17 | `cc89ba68` | `P8 recovers` and `dead neighbour` broke by (4), and `errors have a cause` by (b). |
+| `eras-rolling` | 06 | `cc89ba68` | `answered` and `listings` broke by (5). `feed` and two checks of photos broke by (c). |
+| `eras-sick` | 07 | `cc89ba68` | `answered` broke 22 times and `listings` 31 times, by (5) and (6). |
+| `backlog` | 13 | `cc89ba68` | `P9 out-of-touch` broke twice by (d), and `the backlog is long` by (e). |
+| `relays` | 10 | `cc89ba68` | `P8 recovers` and `P9 out-of-touch` broke by (7). |
+| `crowd` | 12 | `cc89ba68` | `P8 recovers`, `P9 out-of-touch`, `dead neighbour` and `keepers` broke by (7), and `answered` by (6). |
+
+A second `eras-sick` was started by mistake and destroyed by the removal of the first one's folders. A short `direct`, with seed 1614001 on shared cores, held.
+
+**No run showed a loss or a wrong answer.** These were the product's faults, or may be:
+
+1. **A release was refused after 0.62 s, where the limit is 1 s.** The core read its clock, handled its other inputs, and only then took the orders that had come. So after a long turn an order seemed older than it was. This is fixed.
+2. A photo that was archived during its search got 503. [That was known](promises-of-the-working-day.md#runs), and the build lacked the fix. No later run showed it.
+3. The search for eras took over 70 s, so plants stayed unready or over their budgets. The build lacked [the fix for SeaweedFS's listings](bugs/bucket-listed-other-folders.md). With that fix, the search and `mend` ended, and each plant was within its budget.
+4. **Catching up from buckets misses the deadlines.** Three of four plants lost their disks at once, and the barrier took 33 s, against 25 s. Single plants took 14 to 24 s, against 10 s. Each request took 50 ms. This is open.
+5. **Cold exports and listings took over a minute,** at plants with 32 MiB and up to 400 MB of history. An assembly's export grew from 0.1 s to that in four minutes, also at `cb3e7c20`. A short profile during the listings
+   was led by copying, hashing and decompressing, so the plants probably fetch the same blocks again and again. This is open.
+6. **A tablet took up to three minutes to give a page of its feed,** while its deep reads took up to 3 s. From reading the code, the feed asks of each changed part whether it awaits a recall, and each such question walks
+   all components again. The load has 40 tangled assemblies, and recalls a gauge every few seconds. This is open. Only the new wait for given-up reads showed it, so CI leaves that wait out.
+7. `relays` has 20 plants and `crowd` has 250 tablets, on six cores that also run the clients and one proxy for all links. One plant heard no other for 5 s with no fault, and others made do with one copy.
+   We take that for overload, but did not trace it, so those checks stay broken.
+
+The old sighting of [a differing deep read at a tablet](bugs/seen-with-no-test.md) did not come again. All 384 such reads in `years` held, as did over 6,000 deep reads in all.
+
+These were the harness's faults. In (a) to (d), a check demanded what the specification rules out. Each now goes by the specification, and has a story on each side of the new line.
+
+- (a) A hold in a stream shares the refusal of an earlier line about its part.
+- (b) A photo that no plant has yet gets 503 if even one archive fails.
+- (c) Photos go into eras, and a restart may cost a cursor, until the fleet is finalised.
+- (d) An order with a reused key also waits behind a release, and may so cause its early refusal. The record had those calls, and the check had not looked at them.
+- (e) The round split four plants in half, so every client waited for a release and only 1,899 ticks were made. It now leaves a majority.
+
+(a) and (d) could have failed CI's short runs by chance.

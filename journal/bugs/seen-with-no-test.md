@@ -4,11 +4,11 @@
 
 This may be a wrong answer. It was seen once, and is not traced:
 
-- In a recorded run of `years`, one of 445 deep reads at a tablet differed from the checker's. The record is lost, and either may be wrong.
+- In a recorded run of `years`, one of 445 deep reads at a tablet differed from the checker's. The record is lost, and either may be wrong. [Later runs](../the-last-fault-runs.md) did not show it again.
 
 These cost time or room, or mislead:
 
-- In [both recorded runs with photos at buckets](../promises-of-photos.md#recorded-runs), the buckets kept failing after the faults had ended, so plants stayed over their budgets. That is not traced.
+- [The last fault runs](../the-last-fault-runs.md) met slow pages of a tablet's feed, slow cold exports and listings, and slow catching up from buckets.
 - In the simulator, a plant's restart for a leap has delayed a hold.
 - From reading the code, a plant of `cb3e7c20` may delay a release over an upgraded tablet's stuck shift.
 - In one run, an unreadable object that no era needs stopped `archive mend`, even with `--accept-loss`.
