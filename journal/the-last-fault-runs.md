@@ -67,7 +67,7 @@ A second `eras-sick` was started by mistake and destroyed by the removal of the 
 2. A photo that was archived during its search got 503. [That was known](promises-of-the-working-day.md#runs), and the build lacked the fix. No later run showed it.
 3. The search for eras took over 70 s, so plants stayed unready or over their budgets. The build lacked [the fix for SeaweedFS's listings](bugs/bucket-listed-other-folders.md). With that fix, the search and `mend` ended, and each plant was within its budget.
 4. **Catching up from buckets misses the deadlines.** Three of four plants lost their disks at once, and the barrier took 33 s, against 25 s. Single plants took 14 to 24 s, against 10 s. Each request took 50 ms. This is open.
-5. **Cold exports and listings took over a minute,** at plants with 32 MiB and up to 400 MB of history. An assembly's export grew from 0.1 s to that in four minutes, also at `cb3e7c20`. A short profile during the listings
+5. **Cold exports and listings took over a minute,** at plants with 32 MiB and up to 400 MB of history. An assembly's export grew from 0.1 s to that in four minutes, also at an unoptimised `cb3e7c20`. A short profile during the listings
    was led by copying, hashing and decompressing, so the plants probably fetch the same blocks again and again. This is open.
 6. **A tablet took up to three minutes to give a page of its feed,** while its deep reads took up to 3 s. From reading the code, the feed asks of each changed part whether it awaits a recall, and each such question walks
    all components again. The load has 40 tangled assemblies, and recalls a gauge every few seconds. This is open. Only the new wait for given-up reads showed it, so CI leaves that wait out.
