@@ -77,8 +77,9 @@ impl Tablet {
         names.truncate(query.limit);
         let withheld = self.reader().withheld()?;
         let (mut parts, mut assemblies) = (Vec::new(), BTreeSet::new());
+        let mut awaiting = self.awaiting();
         for part in names {
-            let is_recalled = self.awaits_a_recall(&part, true);
+            let is_recalled = awaiting.at_a_tablet(&part);
             let mut reader = self.reader();
             let recalls = reader.state(twinlaw_laws::RECALLS, None, |state, _| state.clone())?.unwrap_or_default();
             reader.passing = true;

@@ -3,6 +3,7 @@
 use super::archived::Place;
 use super::retelling::Retelling;
 use super::{Reader, no_such_part};
+use crate::recall::awaited::Awaiting;
 use crate::yielding::yielding;
 use crate::{At, Code, Component, Error, Replica, Result};
 use serde::Serialize;
@@ -263,16 +264,17 @@ impl Replica {
         if !cold.is_empty() {
             changes.extend(yielding(|| self.reader().statuses(&cold))?);
         }
-        self.mark_recalled(&mut changes)?;
-        self.add_spoiled_assemblies(&mut changes)?;
+        let mut awaiting = self.awaiting();
+        self.mark_recalled(&mut changes, &mut awaiting)?;
+        self.add_spoiled_assemblies(&mut changes, &mut awaiting)?;
         changes.sort_by(|a, b| a.part.cmp(&b.part));
         Ok(ChangesPage { changes, cursor, more, withheld: Vec::new() })
     }
 
     /// An offline tablet can hold a recall for long before the parts' lanes change.
-    fn mark_recalled(&self, changes: &mut Vec<PartStatus>) -> Result<()> {
+    fn mark_recalled(&self, changes: &mut Vec<PartStatus>, awaiting: &mut Awaiting<'_>) -> Result<()> {
         // What is held of a stale part may not say where it is installed, so its assemblies are sought from above.
-        let is_news = |it: &PartStatus| it.part == RECALLS || (it.stale && self.tablet_awaits_a_recall(&it.part));
+        let is_news = |it: &PartStatus| it.part == RECALLS || (it.stale && awaiting.at_a_tablet(&it.part));
         if self.is_tablet() && changes.iter().any(is_news) {
             let mut others = self.held_parts_after("", usize::MAX)?;
             let has_new_recalls = changes.iter().any(|it| it.part == RECALLS);
@@ -285,18 +287,18 @@ impl Replica {
             changes.iter().for_each(|it| _ = others.remove(&it.part));
             let list = self.work_list();
             let turned = others.iter().filter(|part| list.follows(part)).filter(|part| {
-                spared.contains(*part) || (may_be_in_any && is_assembly(part)) || self.tablet_awaits_a_recall(part)
+                spared.contains(*part) || (may_be_in_any && is_assembly(part)) || awaiting.at_a_tablet(part)
             });
             let turned = Vec::from_iter(turned.cloned());
             changes.extend(self.reader().statuses(&turned)?);
         }
-        changes.iter_mut().for_each(|it| it.stale = it.stale || self.tablet_awaits_a_recall(&it.part));
+        changes.iter_mut().for_each(|it| it.stale = it.stale || awaiting.at_a_tablet(&it.part));
         Ok(())
     }
 
     /// An assembly's lane does not change when a component goes bad, so the feed has to look above each such change.
     /// At a tablet an assembly is also stale while a component awaits a recall, and any change below it may begin or end that.
-    fn add_spoiled_assemblies(&self, changes: &mut Vec<PartStatus>) -> Result<()> {
+    fn add_spoiled_assemblies(&self, changes: &mut Vec<PartStatus>, awaiting: &mut Awaiting<'_>) -> Result<()> {
         let is_released_assembly = |it: &PartStatus| it.status == Status::Released && it.has_components;
         let is_installed = |it: &PartStatus| !it.installed_in.is_empty();
         let may_turn = self.is_tablet() && changes.iter().any(is_installed) && self.holds_a_recall()?;
@@ -315,7 +317,7 @@ impl Replica {
         let released = changes.iter().chain(&above).filter(|it| is_released_assembly(it));
         let released: BTreeSet<_> = released.map(|it| it.part.clone()).collect();
         let mut worst = if released.is_empty() { Default::default() } else { self.worst_components(released)? };
-        above.iter_mut().for_each(|it| it.stale = it.stale || self.tablet_awaits_a_recall(&it.part));
+        above.iter_mut().for_each(|it| it.stale = it.stale || awaiting.at_a_tablet(&it.part));
         changes.extend(above.into_iter().filter(|it| it.stale || may_have_turned(it) || worst.contains_key(&it.part)));
         for change in changes.iter_mut().filter(|it| is_released_assembly(it)) {
             change.unreleased_component = worst.remove(&change.part);

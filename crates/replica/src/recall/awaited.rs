@@ -4,11 +4,12 @@
 use super::has_a_hold;
 use crate::read::Reader;
 use crate::{Replica, Result};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{PlainField, Time};
 use twinlaw_laws::{RECALLS, State, Status};
 
 /// Why a part is worse than its reading.
+#[derive(Clone)]
 pub enum Awaited {
     Recall,
     /// The named part reads `released`, and is owed the hold for struck values or for missing stamps.
@@ -36,9 +37,9 @@ impl Replica {
         twinlaw_archive::noting(|| self.find_awaited(part, deep)).0.is_ok_and(|it| it.is_some())
     }
 
-    /// The same, for a list of parts. A plant's lists say instead that a recall is not yet applied.
-    pub(crate) fn tablet_awaits_a_recall(&self, part: &str) -> bool {
-        self.is_tablet() && self.awaits_a_recall(part, true)
+    /// For asking the same of each part of one list.
+    pub fn awaiting(&self) -> Awaiting<'_> {
+        Awaiting { replica: self, deep: true, looked: BTreeMap::new() }
     }
 
     /// Whether this node holds any recall, open or ended.
@@ -68,31 +69,41 @@ impl Replica {
     }
 
     pub fn find_awaited(&self, part: &str, deep: bool) -> Result<Option<Awaited>> {
-        let mut reader = self.reader();
+        Awaiting { deep, ..self.awaiting() }.find(part)
+    }
+}
+
+/// Looks at each lane once, however many of a list's parts it is in. It serves one answer, since it does not see later changes.
+pub struct Awaiting<'a> {
+    replica: &'a Replica,
+    deep: bool,
+    /// What each part awaits by itself, and those of its components that may await something.
+    looked: BTreeMap<String, (Option<Awaited>, Vec<String>)>,
+}
+
+impl Awaiting<'_> {
+    /// As [`Replica::awaits_a_recall`], with components. A plant's lists say instead that a recall is not yet applied.
+    pub fn at_a_tablet(&mut self, part: &str) -> bool {
+        self.replica.is_tablet() && twinlaw_archive::noting(|| self.find(part)).0.is_ok_and(|it| it.is_some())
+    }
+
+    fn find(&mut self, part: &str) -> Result<Option<Awaited>> {
+        let mut reader = self.replica.reader();
         let recalls = reader.state(RECALLS, None, |state, _| state.clone())?;
-        reader.passing = self.is_tablet();
-        let (mut waiting, mut met) = (vec![part.to_owned()], BTreeSet::new());
+        reader.passing = self.replica.is_tablet();
+        let (mut waiting, mut met) = (vec![part.to_owned()], BTreeSet::from([part.to_owned()]));
         while let Some(part) = waiting.pop() {
-            let look = |state: &State, _: &_| {
-                let recalled = recalls.as_ref().and_then(|recalls| once_recalled(recalls, &part, state));
-                let then = recalled.as_ref().unwrap_or(state);
-                let may_be_held = then.may_be_owed_alone() && then.status() == Status::Released;
-                Look {
-                    is_worse: recalled.as_ref().is_some_and(|then| is_worse(then, state)),
-                    is_owed_a_void: recalled.is_some(),
-                    may_be_held: may_be_held.then(|| then.clone()),
-                    components: state.components().take_while(|_| deep).map(str::to_owned).collect(),
-                }
-            };
-            let look = reader.state(&part, None, look).ok().flatten().unwrap_or_default();
-            if look.is_worse {
-                return Ok(Some(Awaited::Recall));
+            if !self.looked.contains_key(&part) {
+                let look = Look::at(&reader, recalls.as_ref(), &part, self.deep);
+                self.looked.insert(part.clone(), (look.awaited(&reader, &part)?, look.components));
             }
-            if look.awaits_a_struck_hold(&reader, &part)? {
-                return Ok(Some(Awaited::StruckHold(part)));
+            match &self.looked[&part] {
+                (Some(awaited), _) => return Ok(Some(awaited.clone())),
+                (None, components) => waiting.extend(components.iter().filter(|it| met.insert((*it).clone())).cloned()),
             }
-            waiting.extend(look.components.into_iter().filter(|it| met.insert(it.clone())));
         }
+        // Nothing below these awaits anything, so no later search need go down from them.
+        self.looked.extend(met.into_iter().map(|part| (part, (None, Vec::new()))));
         Ok(None)
     }
 }
@@ -108,6 +119,28 @@ struct Look {
 }
 
 impl Look {
+    fn at(reader: &Reader<'_>, recalls: Option<&State>, part: &str, deep: bool) -> Look {
+        let look = |state: &State, _: &_| {
+            let recalled = recalls.and_then(|recalls| once_recalled(recalls, part, state));
+            let then = recalled.as_ref().unwrap_or(state);
+            let may_be_held = then.may_be_owed_alone() && then.status() == Status::Released;
+            Look {
+                is_worse: recalled.as_ref().is_some_and(|then| is_worse(then, state)),
+                is_owed_a_void: recalled.is_some(),
+                may_be_held: may_be_held.then(|| then.clone()),
+                components: state.components().take_while(|_| deep).map(str::to_owned).collect(),
+            }
+        };
+        reader.state(part, None, look).ok().flatten().unwrap_or_default()
+    }
+
+    fn awaited(&self, reader: &Reader<'_>, part: &str) -> Result<Option<Awaited>> {
+        if self.is_worse {
+            return Ok(Some(Awaited::Recall));
+        }
+        Ok(self.awaits_a_struck_hold(reader, part)?.then(|| Awaited::StruckHold(part.to_owned())))
+    }
+
     fn awaits_a_struck_hold(&self, reader: &Reader<'_>, part: &str) -> Result<bool> {
         let Some(state) = &self.may_be_held else { return Ok(false) };
         let is_due = self.is_owed_a_void

@@ -98,7 +98,8 @@ impl Replica {
         if filter.statuses.contains(&Status::Escape) {
             self.refuse_doubtful_answer()?;
         }
-        parts.iter_mut().for_each(|it| it.stale = it.stale || self.tablet_awaits_a_recall(&it.part));
+        let mut awaiting = self.awaiting();
+        parts.iter_mut().for_each(|it| it.stale = it.stale || awaiting.at_a_tablet(&it.part));
         let (frontier, changes) = (bookmark.frontier, bookmark.cursor.clone());
         Ok(PartsPage { parts, withheld, frontier, changes, next: from.map(|from| bookmark.text_from(from)) })
     }

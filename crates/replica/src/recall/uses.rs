@@ -97,9 +97,10 @@ impl Replica {
         self.refuse_doubtful_releases(
             found.values().filter(|it| it.status == Some(Status::Released)).map(|it| &it.part),
         )?;
+        let mut awaiting = self.awaiting();
         for it in found.values_mut() {
             it.unreleased_component = worst.remove(&it.part).and_then(|worst| worst.marking(it.status?));
-            it.stale = it.stale || self.tablet_awaits_a_recall(&it.part);
+            it.stale = it.stale || awaiting.at_a_tablet(&it.part);
         }
         Ok(Uses { parts: found.into_values().collect(), frontier })
     }
