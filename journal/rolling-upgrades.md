@@ -6,7 +6,7 @@ tablets lag by months.
 
 **Decision.** Until a node holds the root's decree `Schema(6)`, it writes only what `cb3e7c20` reads. `Formats` turns the decrees
 into each format's number, and nothing else does. CockroachDB and Kafka also roll first and finalise afterwards.
-[The manual](../docs/upgrading.md) has the steps. The choices below rest on reading the old code and on running the old program. None was timed.
+[The manual](../docs/upgrading.md) has the steps. The choices below rest on reading the old code and on running the old program. None was timed by itself.
 
 ## How a plant knows that a peer is old
 
@@ -85,3 +85,23 @@ At first the simulator neither saved contacts nor told versions, since two of it
 - [A full tablet never freed its disk](bugs/full-tablet-never-reads-its-last-runs.md).
 - [A plant fetched 148% of a backlog](bugs/short-catch-up-passes-for-a-flood.md).
 - An empty sync took 514 bytes, where 500 are allowed. A tablet now tells each plant its version once in each start.
+
+## An upgrade during a shift change
+
+```sh
+twinlaw fleet --plain-twin --unfinalised --seed 8411 --upgrade-from PROGRAM    # and in turn without that option
+```
+
+Six plants of two cores went from `cb3e7c20` to `ab54213c` with one rollback, so in eight restarts within 60 s, under 300 shifts and 4,000 orders a second. Both were plain release builds, on a machine that ran nothing else.
+Every answer was right, no order failed or was sent twice, and every receipt had two plants and two sites. The seeds were 8411 to 8413.
+
+| p99, ms | with the upgrade | with none |
+| --- | --- | --- |
+| Receipts | 38, 35, 41 | 51, 36, 33 |
+| Releases | 58, 53, 64 | 78, 55, 51 |
+| Reconnect until saved | 92, 66, 90 | 90, 56, 52 |
+| Catch-up | 655, 3,210, 737 | 180, 127, 125 |
+| A hold at every plant | 655, 2,690, 655 | 51, 31, 32 |
+
+Catch-up and holds count until every plant shows them, also one that is restarting. We did not trace the second run's 3 s. Three earlier runs with an upgrade also had every answer right, but we failed to keep their figures.
+In those, a plant stopped in 0.1 to 0.2 s, or 0.7 s for the rollback, and was ready 0.3 to 0.6 s later.

@@ -75,9 +75,11 @@ receipt had two plants and two sites. Each column is one run of a debug build on
 | Catch-up | 4.98 s | 0.82 s |
 | A hold at every plant | 5.37 s | 0.23 s |
 
+[Three later runs](rolling-upgrades.md#an-upgrade-during-a-shift-change) had a quiet machine and the full load.
+
 ## What is left
 
 - With a slow line at a hub, plain releases take about 1 s until the hub has yielded, and a release after a shift pays that twice. The hub needs 700 ms of late pings to yield.
 - Orders that a stalled plant had already taken wait until its disk answers.
-- A plant that hears the others and is not heard takes them for alive, so its own holds still wait 6 s.
+- A plant that hears the others and is not heard took them for alive, so its own holds waited 6 s. [That has been mended](paused-or-cut-off.md).
 - A read that hangs is not seen. A plant that stalls and a slow site at once cost an order up to 5 s.
