@@ -66,6 +66,8 @@ pub(super) struct Troubles {
     has_aimed: bool,
     /// Rot has destroyed the id of a place.
     has_lost_an_id: bool,
+    /// The places whose ids rot or a power cut has taken in their present trouble.
+    unnamed: Vec<usize>,
 }
 
 impl Troubles {
@@ -132,7 +134,8 @@ impl Run {
             run.world.places()[place].set_full(false);
             run.world.hang_place(place, false);
             // An operator does what the status says of a place that has lost its id. Plants must name new archives by themselves.
-            if run.world.places().iter().any(|place| !place.objects().is_empty()) {
+            let is_unnamed = run.faults.troubles.unnamed.extract_if(.., |it| *it == place).count() > 0;
+            if is_unnamed || run.world.places().iter().any(|place| !place.objects().is_empty()) {
                 run.name_place(place);
             }
             run.faults.troubles.places.retain(|it| *it != place);
@@ -374,11 +377,14 @@ impl Run {
     fn fail_syncs(&mut self) -> Option<()> {
         let (place, outage_ms) = (self.rng.usize(..self.world.places().len()), self.draw_outage_ms());
         self.trouble_place_for(place, outage_ms + 1)?;
-        let place = self.world.places()[place].clone();
-        place.fail_syncs(true);
-        self.later(outage_ms, move |_| {
-            place.cut_power();
-            place.fail_syncs(false);
+        let folder = self.world.places()[place].clone();
+        folder.fail_syncs(true);
+        self.later(outage_ms, move |run| {
+            // A plant that has read an id cannot know that it was not synced.
+            let takes_the_id = folder.objects().contains_key("id") && !folder.is_synced("id");
+            run.faults.troubles.unnamed.extend(takes_the_id.then_some(place));
+            folder.cut_power();
+            folder.fail_syncs(false);
         });
         Some(())
     }
@@ -398,7 +404,7 @@ impl Run {
         let place = self.rng.usize(..count);
         self.trouble_place(place)?;
         let (elsewhere, rng) = (self.whole_objects((0..count).filter(|it| *it != place)), &mut self.rng);
-        self.faults.troubles.has_lost_an_id |= self.world.places()[place].edit(|objects| {
+        let has_lost_its_id = self.world.places()[place].edit(|objects| {
             let id = objects.get("id").cloned();
             objects.retain(|name, bytes| {
                 let is_history = name.starts_with("objects/") || name.starts_with("photos/");
@@ -413,6 +419,8 @@ impl Run {
             });
             objects.get("id") != id.as_ref()
         });
+        self.faults.troubles.has_lost_an_id |= has_lost_its_id;
+        self.faults.troubles.unnamed.extend(has_lost_its_id.then_some(place));
         Some(())
     }
 

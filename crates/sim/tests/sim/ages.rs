@@ -321,6 +321,24 @@ fn carriers_pass_a_slow_tablets_lag_on_whatever_their_own_clocks_show() {
     }
 }
 
+/// An open bug. A carrier tells every lag of a writer at each sync, until a second plant has that writer's shift.
+#[test]
+#[should_panic(expected = "a sync with nothing missing is small")]
+fn a_carrier_does_not_tell_a_plant_the_same_lags_at_each_sync() {
+    let mut world = World::new(1);
+    let plant = world.add_plant("plant", &[]);
+    let [writer, carrier] = ["writer", "carrier"].map(|name| world.add_tablet(name, &[]));
+    for _ in 0..40 {
+        world.jump_clock(writer, -600_000);
+        crate::split_fleet::count(&mut world, writer, "A");
+        world.sync(writer, carrier).unwrap();
+    }
+    let idle = [(); 3].map(|()| world.sync(carrier, plant).unwrap())[2].clone();
+    assert_eq!(idle.sent + idle.received, 0);
+    // P7 allows 500 B, and 400 B for the chain that it carries.
+    assert!(idle.bytes_sent + idle.bytes_received <= 900, "a sync with nothing missing is small: {idle:?}");
+}
+
 #[test]
 fn a_lag_that_shows_after_a_recall_voids_only_what_no_plant_had_witnessed_in_time() {
     let mut shop = Shop::new(WorkList::Parts(["P".to_owned()].into()));

@@ -788,6 +788,23 @@ fn eras_that_only_a_lost_place_had_are_written_again_from_the_logs() {
     assert_level(&mut world, &plants, &["A-0", "B-0", "C-0"]);
 }
 
+/// An open bug. An era is written again only for a drop, and no drop is planned until a second place has been given that era.
+#[test]
+#[should_panic(expected = "it cannot be given era")]
+fn plants_drop_again_after_an_object_was_lost_while_the_other_place_was_away() {
+    let (mut world, plants) = fleet::<3>();
+    work(&mut world, plants[0], "A", 30);
+    world.places()[1].set_faults(&[Fault::Failure], 1.0);
+    work(&mut world, plants[0], "B", 10);
+    let lost = archive(&mut world, plants[0]).manifest.unwrap();
+    work(&mut world, plants[0], "C", 20);
+    world.places()[0].edit(|objects| objects.remove(&format!("objects/{lost:.2}/{lost}"))).unwrap();
+    world.places()[1].set_faults(&[], 0.0);
+    work(&mut world, plants[0], "D", 20);
+    run_for(&mut world, 60_000);
+    assert_eq!(archive(&mut world, plants[0]).stalled, None);
+}
+
 #[test]
 fn a_rebuilt_plant_that_has_not_heard_a_place_vouches_for_no_new_or_wiped_one() {
     let (mut world, [plant]) = fleet();
