@@ -23,6 +23,19 @@ These are [the five changes to the recorded check](promises-of-the-working-day.m
 | (d) The model takes fields from notes. | As strict. The check is an equality, and the laws take fields from every patch. A field on another kind of patch would raise a false alarm, and could hide nothing. |
 | (e) A plant that has lost its disk counts as a cause of `out-of-touch`. | As strict as [the assumptions](../spec/assumptions.md#releases). Its first form lasted until the next barrier. It now ends once the plant has said that it counts, and a planted story shows that. |
 
+These were changed during [the last fault runs](the-last-fault-runs.md) and the last work on speed. They too were only read. Each new excuse has a planted story beside it.
+
+| change | verdict |
+| --- | --- |
+| A streamed hold may share an earlier line's `archive-stalled`. | The API says so. The check is a little wider: the line that stalled first may be about another part of that stream. |
+| Three rules for photos and cursors begin only once a fleet's decree has spread. | The specification gives them only to finalised fleets. Until the next barrier the check also spares plants that already have the decree. New fleets are judged as before. |
+| One failing archive may cause a 503 for a photo that no plant has been shown to have. | As strict as the table in the page on photos. |
+| An order under a reused key counts as waiting behind a release. | As strict. It must still have waited a second. |
+| The theme `backlog` cuts off a whole site only if the rest is a majority. | That is one fault fewer in that theme. Such a split made too few ticks for the backlog that the theme demands. |
+| CI's short runs do not time the reads whose callers gave up. | That demand is new, so CI demands no less than it did. Long runs have it. |
+| With `--give-up-s`, a fleet run's plant may not know an assembly. | As strict. The writers' tallies still miss an answered order, and an order that was given up still fails the run. |
+| The test of an escape across a drop in `floor.rs` | Stricter. It has its three cases and a fourth, in both formats. |
+
 ## Three old seeds
 
 All three replay at `cc89ba68`.
@@ -44,3 +57,36 @@ A plant heeded another plant's word of a read-back for five minutes from when th
 | Heed the word for four minutes. | Chosen. The checker now excuses nothing past five minutes. A plant that drops an era four to five minutes after the others reads it back itself. |
 
 A reading and a drop that together take over a minute can still pass the five minutes, and [the assumptions](../spec/assumptions.md#disks) now say so.
+
+## The last sweeps
+
+Before the last work on speed had landed, 100 seeds from 910000000 were played with each of the 13 themes and with none. So were 100 from 920000000 with each of `photos`, `eras` and `stamps`. None failed.
+
+The last sweep was of an optimised build of `8a9b01e8`, with seeds from 930000000. It was to have 10,000 plain seeds and 1,000 of each theme, and ran on the time that other work left idle.
+
+| theme | seeds | failures |
+| --- | --- | --- |
+| Plain | 3,325 | 1 |
+| `beats` | 225 | 0 |
+| `budgets` | 325 | 0 |
+| `clones` | 550 | 0 |
+| `disks` | 325 | 0 |
+| `eras` | 500 | 0 |
+| `leaving` | 325 | 0 |
+| `links` | 475 | 0 |
+| `losses` | 300 | 0 |
+| `members` | 300 | 0 |
+| `photos` | 500 | 0 |
+| `sick` | 525 | 0 |
+| `sites` | 300 | 0 |
+| `stamps` | 450 | 3 |
+| All | 8,425 | 4 |
+
+### Every failure
+
+| seed | what it showed | whose fault | outcome |
+| --- | --- | --- | --- |
+| `stamps` 930000145 | Plants never dropped. An era's manifest was lost from one archive while the other was away, and so the other could never be filled. Every log still had the history. | The product's. A plant can write an era again from its log, but does so only for a drop, which needs both archives first. The simulator had also taken the last lasting copy, since it counted one in the folder under an unmounted share. | Open, with a marked test in `eras.rs` |
+| Plain 930002341 | A sync with nothing missing took 3 kB. A carrier told its only plant dozens of lags of tablets whose clocks had jumped, as it does at each sync until a second plant has their shifts. | The product's | Open, with a marked test in `ages.rs` |
+| `stamps` 930000131, and `eras` 9526 from another sweep | No photo or era was archived, since a place had no id. Rot had taken one id, and a power cut the other. Each status named the remedy. | The simulated operator's. It mends a lost id, but passed that over if every place was empty just then, since plants must name new archives by themselves. | The operator now also acts if a fault has taken that place's id. Both seeds pass. |
+| `stamps` 930000045 | No plant ever counted. A plant lost its disk before `found` had ended, and the operator stopped asking. Each status said to run `found`. | The simulated operator's, by inference. It stops only at a refusal that asks for `--force` or forbids the command, and later looks for `--force` only in statuses. | The check is unchanged, so the seed still fails. |
