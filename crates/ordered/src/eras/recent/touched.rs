@@ -2,6 +2,7 @@
 
 use parking_lot::Mutex;
 use std::collections::VecDeque;
+use std::ops::Range;
 use twinlaw_exchange::Commit;
 use twinlaw_store::LogPosition;
 
@@ -22,22 +23,52 @@ pub(crate) struct Touched(Mutex<Option<Latest>>);
 
 impl Touched {
     pub fn on_commit(&self, commit: &Commit) {
+        self.add(&commit.range, commit.suffix.parts());
+    }
+
+    fn add<'a>(&self, commit: &Range<LogPosition>, mut parts: impl Iterator<Item = &'a str>) {
         let mut touched = self.0.lock();
         let Some(Latest { runs, lost_before }) = touched.as_mut() else { return };
-        let mut parts = commit.suffix.parts();
-        runs.extend(parts.by_ref().take(RUNS_MAX / 2).map(|part| (commit.range.start, part.into())));
+        runs.extend(parts.by_ref().take(RUNS_MAX / 2).map(|part| (commit.start, part.into())));
         if runs.len() > RUNS_MAX {
             let last_lost = runs[runs.len() - RUNS_MAX - 1].0;
             runs.drain(..runs.partition_point(|(position, _)| *position <= last_lost));
-            *lost_before = (*lost_before).max(Some(runs.front().map_or(commit.range.end, |(position, _)| *position)));
+            *lost_before = (*lost_before).max(Some(runs.front().map_or(commit.end, |(position, _)| *position)));
         }
         if parts.next().is_some() {
-            *lost_before = Some(commit.range.end);
+            *lost_before = Some(commit.end);
         }
     }
 
     /// The runs since the last call, if there was one.
     pub(super) fn take(&self) -> Option<Latest> {
         self.0.lock().replace(Latest::default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_commit_is_listed_whole_or_lies_where_the_log_is_to_be_read() {
+        let (mut rng, touched, mut overflows) = (fastrand::Rng::with_seed(1), Touched::default(), 0);
+        touched.take();
+        for _ in 0..20 {
+            let counts = Vec::from_iter((0..rng.usize(1..8)).map(|_| rng.usize(..RUNS_MAX * 5 / 8)));
+            let range = |index: usize| LogPosition(10 * index as u64)..LogPosition(10 * index as u64 + 10);
+            for (index, count) in counts.iter().enumerate() {
+                touched.add(&range(index), std::iter::repeat_n("", *count));
+            }
+            let Latest { runs, lost_before } = touched.take().unwrap();
+            for (index, count) in counts.iter().enumerate() {
+                let listed = runs.iter().filter(|(position, _)| *position == range(index).start).count();
+                assert!(listed == *count || Some(range(index).end) <= lost_before, "{counts:?}");
+            }
+            let fits = counts.iter().sum::<usize>() <= RUNS_MAX && counts.iter().all(|count| *count <= RUNS_MAX / 2);
+            assert!(runs.len() <= RUNS_MAX && lost_before.is_none() == fits, "{counts:?}");
+            overflows += usize::from(!fits);
+        }
+        assert!((5..20).contains(&overflows), "{overflows}");
     }
 }
