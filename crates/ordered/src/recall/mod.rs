@@ -1,7 +1,6 @@
 //! Carrying recalls into the lanes that they cover, and showing what an order would do.
 
 mod dry_run;
-mod long_notes;
 mod struck_sweep;
 mod sweep;
 

@@ -14,11 +14,13 @@ const LISTED_MAX: usize = 32 << 10;
 
 impl Replica {
     /// Comes before the floor rises to `floor`, where it is to rest on `era`. It marks the leaving lanes that may be owed a step for
-    /// struck values, unless the catalogue has looked at them. It may wait for the archive.
+    /// struck values, unless the catalogue and the sweep are through with them. It may wait for the archive.
     pub fn fold_before_dropping(&self, floor: LogPosition, era: &Manifest) -> Result<()> {
         let held = self.store().snapshot();
         let Some(since) = self.watching_since(&held) else { return Ok(()) };
-        let unsettled = LogPosition(self.catalogue.lock().settled).max(since).max(held.floor_position());
+        // The catalogue marks a part before it counts the part as settled.
+        let (settled, first) = (self.catalogue.lock().settled, since.max(held.floor_position()));
+        let unsettled = LogPosition(settled.min(self.marked.lock().first_open(first.0))).max(first);
         if unsettled >= floor {
             return Ok(());
         }

@@ -34,7 +34,7 @@ pub use list::{Filter, Listed, PartsPage};
 pub(crate) use listings::Listings;
 pub use owed::{Void, has_a_hold, voids_owed};
 pub use slow_clocks::SlowClocks;
-pub(crate) use struck::Marked;
+pub(crate) use struck::{DROPPED_NOTE, Marked};
 pub use survey::{Survey, Surveyed};
 pub use unwritten::Unwritten;
 pub use upkeep::Upkeep;

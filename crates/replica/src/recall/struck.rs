@@ -2,7 +2,8 @@
 //!
 //! The catalogue folds each lane that changes, and marks the folds that may be owed a step. So a part with no strike costs no more than
 //! its status. The marks are saved with the catalogue, and a plant that starts looks at each marked part again.
-//! The catalogue has no rows for dropped lanes, so the marks that a [drop](super::leaving) makes are saved in a note.
+//! The catalogue has no rows for dropped lanes, so the marks that a [drop](super::leaving) makes are saved in a note. A drop also
+//! takes over each mark of the catalogue whose part has yet to be seen to be owed nothing.
 
 use super::Moment;
 use super::Void;
@@ -19,9 +20,8 @@ use twinlaw_store::{Cursor, LogPosition, Snapshot};
 
 /// Where the log ended when the plant first ran a build with this sweep.
 const NOTE: &str = "struck-since";
-/// The parts that drops have marked, as of the last drop. Names past the limit are only in memory.
-const DROPPED_NOTE: &str = "struck-dropped";
-const DROPPED_NOTE_BYTES_MAX: usize = 64 << 10;
+/// The parts that drops have marked, as of the last drop. It is a long note.
+pub(crate) const DROPPED_NOTE: &str = "struck-dropped";
 
 /// The parts that the catalogue has marked and that no sweep has taken yet, each with the position of its last run.
 #[derive(Default)]
@@ -29,17 +29,28 @@ pub(crate) struct Marked {
     parts: BTreeMap<String, u64>,
     /// The marks in the catalogue's files are among them.
     has_saved: bool,
+    /// Those that the sweep has taken, until each is seen to be owed nothing.
+    taken: BTreeMap<String, u64>,
     /// The parts that drops have marked, until each is seen to be owed nothing. None until their note has been read.
     dropped: Option<BTreeSet<String>>,
+    /// They have changed since their note was written.
+    is_note_due: bool,
 }
 
 impl Marked {
     fn dropped(&mut self, replica: &Replica) -> &mut BTreeSet<String> {
         self.dropped.get_or_insert_with(|| {
-            let noted = replica.note(DROPPED_NOTE).and_then(|note| Vec::<String>::from_cbor(&note).ok());
+            let noted = replica.long_note(DROPPED_NOTE).and_then(|note| Vec::<String>::from_cbor(&note).ok());
             self.parts.extend(noted.iter().flatten().map(|part| (part.clone(), u64::MAX)));
             noted.into_iter().flatten().collect()
         })
+    }
+
+    /// No part whose last run is from `from` up to this position has a mark that is still to be looked at.
+    pub(super) fn first_open(&mut self, from: u64) -> u64 {
+        self.taken.retain(|_, last| *last >= from);
+        let open = self.parts.values().chain(self.taken.values()).copied().filter(|last| *last >= from);
+        if self.has_saved { open.min().unwrap_or(u64::MAX) } else { from }
     }
 
     pub(super) fn add(&mut self, folds: &[(String, Row)]) {
@@ -70,7 +81,8 @@ impl Moment<'_> {
         let (owed, mut marked) = (self.owed_as_marked(part)?, self.replica.marked.lock());
         // A drop may have marked it again since this moment.
         if owed.is_empty() && !marked.parts.contains_key(part) {
-            marked.dropped(self.replica).remove(part);
+            marked.taken.remove(part);
+            marked.is_note_due |= marked.dropped(self.replica).remove(part);
         }
         Ok(owed)
     }
@@ -186,21 +198,39 @@ impl Replica {
 
     /// Marks parts that are about to leave the log, and that have had a run since the plant began watching.
     pub(super) fn mark_dropped_parts(&self, parts: Vec<String>) {
-        let (mut marked, mut room_bytes) = (self.marked.lock(), DROPPED_NOTE_BYTES_MAX);
-        marked.parts.extend(parts.iter().map(|part| (part.clone(), u64::MAX)));
-        let dropped = marked.dropped(self);
-        dropped.extend(parts);
-        let fits = |part: &&String| room_bytes.checked_sub(part.len() + 3).inspect(|left| room_bytes = *left).is_some();
-        let noted = Vec::from_iter(dropped.iter().take_while(fits).cloned());
+        let mut marked = self.marked.lock();
+        for part in parts {
+            marked.is_note_due |= marked.dropped(self).insert(part.clone());
+            marked.parts.insert(part, u64::MAX);
+        }
         drop(marked);
+        self.note_dropped_parts();
+    }
+
+    /// Only a drop calls it, so calls do not overlap.
+    pub(crate) fn note_dropped_parts(&self) {
+        let mut marked = self.marked.lock();
+        if !std::mem::take(&mut marked.is_note_due) {
+            return;
+        }
+        let parts = Vec::from_iter(marked.dropped(self).iter().cloned());
+        drop(marked);
+        let noted = match parts.is_empty() {
+            true => self.set_note(DROPPED_NOTE, None),
+            false => self.set_long_note(DROPPED_NOTE, &parts.to_cbor()),
+        };
         // A full disk must not keep a plant from dropping.
-        if let Err(error) = self.set_note(DROPPED_NOTE, (!noted.is_empty()).then(|| noted.to_cbor()).as_deref()) {
+        if let Err(error) = noted {
+            self.marked.lock().is_note_due = true;
             tracing::warn!(%error, "cannot note which dropped parts may rest on struck values");
         }
     }
 
     /// Each part comes with the position of its last run, or a later one.
     pub fn take_marked_parts(&self) -> BTreeMap<String, u64> {
-        std::mem::take(&mut self.marked.lock().parts)
+        let mut marked = self.marked.lock();
+        let parts = std::mem::take(&mut marked.parts);
+        marked.taken.extend(parts.clone());
+        parts
     }
 }

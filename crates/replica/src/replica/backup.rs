@@ -1,6 +1,7 @@
 //! Copying a node's data while it runs.
 
 use super::{Options, Replica};
+use crate::recall::DROPPED_NOTE;
 use crate::{Code, Error, Result};
 use serde::Serialize;
 use std::sync::Arc;
@@ -38,8 +39,8 @@ impl Replica {
     /// that cannot be read.
     pub fn backup(&self, target: Arc<dyn Disk>) -> Result<BackedUp> {
         let _same_floor = self.floor_lock.read();
-        // The catalogue is read before the log's end is chosen, so the copy has all that the catalogue stands for.
-        let catalogue = self.catalogue.lock().files();
+        // These are read before the log's end is chosen, so the copy has all that they stand for.
+        let (catalogue, marks) = (self.catalogue.lock().files(), self.long_note(DROPPED_NOTE));
         let (shelved, photos) = (self.store.shelf().list(), self.store.photos().ids());
         let following_now = || self.offline().map(|tablet| tablet.following(self));
         let (mut following, reader) = self.under_one_list(|| (following_now(), self.reader()));
@@ -60,6 +61,7 @@ impl Replica {
         let mut notes = self.notes.lock().clone();
         notes.retain(|key, _| !super::UNCOPIED_NOTES.contains(&key.as_str()));
         notes.iter().try_for_each(|(key, value)| copy.set_note(key, Some(value)))?;
+        marks.map_or(Ok(()), |marks| copy.set_long_note(DROPPED_NOTE, &marks))?;
         if self.is_tablet() {
             copy.raise_generation(GENERATIONS_IN_A_BACKUP)?;
         }

@@ -108,6 +108,10 @@ impl Replica {
         let has_risen = self.store.rise(rise).map_err(Into::into);
         // Also after an error, the ledger's snapshot may be of the old floor.
         self.set_memos(None::<(&[u8], &[u8])>)?;
+        if matches!(has_risen, Ok(true)) {
+            // The disk may have been too full for that before.
+            self.note_dropped_parts();
+        }
         has_risen
     }
 

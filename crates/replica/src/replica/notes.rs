@@ -1,11 +1,15 @@
 //! A few durable keys and values, for what a node must remember that is not history.
+//!
+//! A note that may grow without bound must not use up the room that all notes share. Once it is *long* it has a file of its own, and
+//! the note is empty. A backup has that file only if a node cannot do without it.
 
 use super::Replica;
 use crate::{Code, Error, Result};
 use bytes::Bytes;
-use twinlaw_store::{Manifest, Sign};
+use twinlaw_store::{Manifest, Sign, read_file, replace_file};
 
 const NOTES_BYTES_MAX: usize = 4 << 20;
+const SHORT_BYTES_MAX: usize = 512 << 10;
 /// Empty while a tablet's log may have loose heads, and then a cursor at which it had none. So later starts need not read the
 /// log for them, unless damage has cut it short of that cursor.
 pub const LOOSE_HEADS_NOTE: &str = "loose heads";
@@ -24,6 +28,19 @@ pub(super) fn read(manifest: &Manifest) -> Notes {
 impl Replica {
     pub fn note(&self, key: &str) -> Option<Bytes> {
         self.notes.lock().get(key).cloned()
+    }
+
+    pub fn long_note(&self, key: &str) -> Option<Bytes> {
+        let note = self.note(key)?;
+        if note.is_empty() { read_file(&*self.disk, key).ok().flatten().map(Bytes::from) } else { Some(note) }
+    }
+
+    pub fn set_long_note(&self, key: &str, value: &[u8]) -> Result<()> {
+        let is_long = value.len() > SHORT_BYTES_MAX;
+        if is_long {
+            replace_file(&*self.disk, key, value)?;
+        }
+        self.set_note(key, Some(if is_long { &[] } else { value }))
     }
 
     /// Drops notes from memory. The disk has them until the next change to any note.

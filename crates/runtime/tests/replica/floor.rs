@@ -1,5 +1,7 @@
 //! A plant with a floor reads, judges, lists, recalls and exports as one that has dropped nothing.
 
+mod marks;
+
 use crate::site::*;
 use fastrand::Rng;
 use serde_json::json;
