@@ -102,6 +102,11 @@ After a forced retirement, each plant [read one byte of each object](searching-a
 An object that no certified era lists is still read, since nothing else can show that it is no manifest. The earlier test demanded few requests for 20,000 such objects, which only a guess could meet. Its replacement has a real archive of 1,200 eras.
 Objects from before format 3 still cost a request each.
 
+## A second reading of the fetches beside an era
+
+A model that had not written them read them for wrong answers and hangs, and found none. It ran no further test.
+A merge reads for itself any block that did not come, and a failure to read cited plans ends the era as it did before. A fetch that hangs after its era was given up holds no lock on the folder, since the cache has only a weak hold on the disk.
+
 ## What was not built
 
 - **Keeping each run's id from admission.** A signer could then take terms from a stencil's columns, and expand no shift. That would save about a third of its time for file rows, and a tenth for reference rows. But it puts work on every plant's

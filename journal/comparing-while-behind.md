@@ -53,6 +53,15 @@ We did not build a cache of tips that are known to be held. It would be exact, b
 A plant that was not yet ready listed all 6,000 enrolments three or four times in each turn, to find the few dozen plants. That was about 45% of its busy time: 33% for its own declarations, and the rest for the plants with ticks.
 The store now lists the plants apart, so each of those walks has 40 steps in place of 6,000. We did not time it.
 
+## A second reading
+
+A model that had not written this read it for wrong answers, and found none. It ran no further test.
+
+- Only the comparison that opens a link says what a plant is owed, and that one looks up every tip. A sample always has each newer tip, and each rival of the same height.
+- A fork below a plant's own tip is found with a chance of 64 in the number of older tips, each time, and for sure once the peer is nearly level.
+- A comparison that gets no answer keeps a lagging plant from probing that one link for 15 s.
+- The search for a seal leaves out the same rows below the floor as before, and a seal has only one row above it.
+
 ## What is left
 
 - A mate waits for its hub as long as the hub gains at all, up to the tip that it first saw. So a hub whose host takes its cores still holds its site back.

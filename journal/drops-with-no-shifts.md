@@ -59,6 +59,15 @@ The benchmark's parts have little history, so its 512 kB a second may buy more l
 - The catalogue of a busy plant now falls behind the floor and begins again there. Its thread's twentieth of a core is then wasted, and a first listing skims up to the whole log, as it did before.
 - A fleet with eras of an earlier format, or with very many struck parts, pays the 0.076.
 
+## A second reading
+
+A model that had not written this found [two ways to lose a mark](bugs/drop-and-restart-lost-a-struck-mark.md), and so a hold. Both are fixed. It found nothing else:
+
+- The note is durable before the floor rises, so a kill in between only leaves a needless mark. `cb3e7c20` takes notes under any key.
+- Listings, searches and recalls met a catalogue behind the floor before, at each drop that had no strike. Their code has not changed.
+- The names from literal bytes cannot mislead the file of ends, which takes a name only if its hash is the row's key.
+- The overflow of the list of commits' names now has a test, and was right.
+
 ## Wrong guesses
 
 - **The overflow was nearly all of the cost of recent parts.** With no overflow they cost more, since frequent rounds do more look-ups and tell the cache more often.

@@ -64,6 +64,7 @@ and most of a note's bytes are its parent's id, which does not compress. And who
 One run of that rule, with no run beside it, sent 4.5 bytes for a log and 53.1 for short lanes. Another plant took 535 and 2,331 ns, so only the bytes' gain is certain.
 
 Reading a long lane now takes a second, small frame, which we did not time. Damage that parity cannot mend may take many notes and leave their rows, where it would have taken both from fewer parts.
+A model that had not written the change read it, and found no fault: a lane is only cut in three, in order, and all of it stays in one suffix.
 
 | option for short lanes, not built | why not |
 | --- | --- |

@@ -62,6 +62,15 @@ which favours the second and third changes. So the processor time of an order is
 
 Loading beside the ticks had [lost before](order-queue.md), with holds alone, and with a job that went through the orders in the ticks' direction. This one takes the newest first, and leaves busy lanes alone.
 
+## A second reading
+
+A model that had not written this read it for wrong answers and hangs, and found none. It ran no further test.
+
+- A cheap order passes only a refusal, and then queues behind those about its parts. Passes are bounded, and so is the queue that it may join.
+- The job that loads aside changes no order's stage, and its result is thrown away. It shares lanes with ticks just as the warming does.
+- Each connection at the door has one of a fixed number of slots.
+- The links' threads outlast each opening of the store. A stop still ends the driver and all its tasks before the store is opened again.
+
 ## What is left
 
 - **Holds wait in sockets.** The API's thread cannot tell a hold from another request on an open connection until it has read both. While that thread is full, a hold waits a whole round. The times above also include the generator's read, which waits there again.
