@@ -74,3 +74,9 @@ A model that had not written this found [two ways to lose a mark](bugs/drop-and-
 - **A small fleet would show the cost.** On shared cores its eras fell behind, and it hardly dropped any of the day's log.
 - **Right names show that the short way was taken.** The header's decoder also looks at the first entry, so each frame of file rows fell back to being expanded.
   A profile showed that. A test now reads the names of a pack whose frames cannot be expanded.
+
+## A dropped part with no mark
+
+The second reading left four ways to have no mark, such as a leap, and such a plant exported the part as released until another plant's hold came. One rule ends that: once a plant has dropped
+history from after the upgrade, it takes every part for changed since then. That replaced two look-ups, in the marks and in the catalogue. The price is that an export now holds a part that
+was released before the upgrade on a value in question, as a new entry already did. This came after the last fault runs' build, and has only scripted tests and the simulator's.

@@ -99,21 +99,18 @@ impl Moment<'_> {
         Ok(steps.into_iter().map(|step| (part.to_owned(), step)).collect())
     }
 
-    /// Whether a part has a run since then that [may bear](may_bear) on it. Once history since then has been dropped, any run
-    /// counts, since a dropped one may have borne. A part that `is_marked` had some. A tablet and an archive know of no upgrade, so there every part has changed.
+    /// Whether a part may have a run since then that [may bear](may_bear) on it. A part that `is_marked` had some run.
+    /// Every part may at a plant that has dropped history since then, and at a tablet or an archive, which know of no upgrade.
     pub(super) fn has_changed_since_the_upgrade(&self, part: &str, is_marked: bool) -> Result<bool> {
-        let Some(since) = self.replica.watching_since(&self.snapshot) else { return Ok(true) };
-        let places = self.snapshot.lane(part, since.max(self.snapshot.floor_position()))?;
+        let since = self.replica.watching_since(&self.snapshot);
+        let Some(since) = since.filter(|since| *since >= self.snapshot.floor_position()) else { return Ok(true) };
+        let places = self.snapshot.lane(part, since)?;
         for place in places.rchunks(1) {
             if self.snapshot.load(part, place)?.iter().any(may_bear) {
                 return Ok(true);
             }
         }
-        if !places.is_empty() {
-            return Ok(since < self.snapshot.floor_position());
-        }
-        let is_marked = is_marked || self.replica.marked.lock().dropped(self.replica).contains(part);
-        Ok(is_marked || self.is_catalogued_since(part, since)?)
+        Ok(is_marked && places.is_empty())
     }
 
     /// The catalogue marks each lane that was cold, and this spares fetching nearly all of those.
@@ -124,14 +121,6 @@ impl Moment<'_> {
         }
         let logged = held.load(part, &held.lane(part, held.floor_position())?)?;
         Ok(!logged.iter().any(|run| twinlaw_archive::may_strike(run.entry_bytes())))
-    }
-
-    fn is_catalogued_since(&self, part: &str, since: LogPosition) -> Result<bool> {
-        let rows = self.replica.mending_catalogue(|| {
-            let layers = self.replica.catalogue.lock().layers.clone();
-            layers.rows(&[part.to_owned()])
-        })?;
-        Ok(rows.iter().flatten().any(|row| row.last >= since.0))
     }
 
     pub(super) fn rests_on_values_in_question(&self, part: &str) -> Result<bool> {
@@ -229,6 +218,7 @@ impl Replica {
     /// Each part comes with the position of its last run, or a later one.
     pub fn take_marked_parts(&self) -> BTreeMap<String, u64> {
         let mut marked = self.marked.lock();
+        marked.dropped(self);
         let parts = std::mem::take(&mut marked.parts);
         marked.taken.extend(parts.clone());
         parts

@@ -38,8 +38,7 @@ fn tend(plant: &Replica) {
     while twinlaw_archive::without_waiting(|| plant.tend_catalogue()).unwrap() == Upkeep::More {}
 }
 
-/// No export passes before the hold, and the sweep then writes it.
-fn assert_all_get_held(plant: &Replica, archive: &Archive, parts: &[String], case: &str) {
+fn assert_no_export_passes(plant: &Replica, archive: &Archive, parts: &[String], case: &str) {
     for part in parts {
         let request = ExportRequest {
             part: part.clone(),
@@ -51,6 +50,11 @@ fn assert_all_get_held(plant: &Replica, archive: &Archive, parts: &[String], cas
         };
         assert!(warm(plant, archive, || plant.export_unless_owed(&request, &|_| Ok(None))).is_err(), "{case}");
     }
+}
+
+/// No export passes before the hold, and the sweep then writes it.
+fn assert_all_get_held(plant: &Replica, archive: &Archive, parts: &[String], case: &str) {
+    assert_no_export_passes(plant, archive, parts, case);
     tend(plant);
     assert!(plant.has_marked_parts().unwrap(), "{case}");
     let mut sweep = Sweep::default();
@@ -107,4 +111,15 @@ fn marks_that_the_disk_refused_before_a_drop_are_noted_after_it() {
     plant.disk.set_capacity(None);
     assert!(drop_all(&plant, &archive, &era));
     assert_all_get_held(&site.restart(plant), &archive, &parts, "full");
+}
+
+/// So it is after a leap, or a drop by the last release.
+#[test]
+fn a_part_that_was_dropped_with_no_mark_is_not_exported_ahead_of_its_hold() {
+    let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+    let parts = ["P".to_owned()];
+    let plant = owing(&site, &archive, &parts);
+    assert!(drop_all(&plant, &archive, &next_era(&plant, &archive)));
+    assert!(plant.note("struck-dropped").is_none());
+    assert_no_export_passes(&site.restart(plant), &archive, &parts, "no mark");
 }
