@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Any, Protocol
 
 from launcher import NodeProcess, claim_port
+from room import RELEASES_WITH_NO_NOTE, UnnotedProcess
 
 Json = dict[str, Any]
 # The first keeps no list of the plants that count, and the others keep none in a fleet of one.
@@ -66,6 +67,8 @@ class Node:
         self.process: NodeProcess | None = None
         self.founds = False
         """The operator runs `found` here, as soon as this plant and its peers run."""
+        self.keeps_room = False
+        """Its logs stay as one of the first two releases leaves them, also where `room.py` would cut their zeros."""
         self._founding: threading.Thread | None = None
 
     def start(
@@ -98,7 +101,9 @@ class Node:
         program = [binary()] if core is None else ["taskset", "-c", str(core), binary()]
         options = ["--api", self.api, "--listen", self.address, *options]
         options += [word for peer in peers for word in ("--peer", peer if isinstance(peer, str) else peer.address)]
-        self.process = NodeProcess(program, self.data, options, Path(f"{self.data}.log"), env)
+        cuts_room = binary() in map(os.environ.get, RELEASES_WITH_NO_NOTE) and not self.keeps_room
+        kind = UnnotedProcess if cuts_room else NodeProcess
+        self.process = kind(program, self.data, options, Path(f"{self.data}.log"), env)
         if self.founds:
             keeps_no_list = binary() in map(os.environ.get, RELEASES_WITH_NO_LIST)
             self._founding = threading.Thread(target=self._found_once, args=(self.process, keeps_no_list), daemon=True)

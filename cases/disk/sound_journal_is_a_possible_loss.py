@@ -25,7 +25,9 @@ def note(tablet: twin.Node, size: int) -> int:
 
 with twin.fleet() as fleet:
     with earlier_release("TWINLAW_PREVIOUS"):
-        tablet = fleet.tablet()
+        tablet = fleet.enrol("tablet")
+        tablet.keeps_room = True
+        tablet.start()
     ends, wanted = [note(tablet, 300) for _ in range(100)], SECTOR // 2 if CONTROL else 0
     step = ends[-1] - ends[-2]
     while len(ends) < 120 and ends[-1] % SECTOR != wanted:
