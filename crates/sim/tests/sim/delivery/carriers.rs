@@ -26,6 +26,23 @@ fn a_carrier_takes_the_photo_of_a_pack_that_it_got_without_it() {
     assert!(has_photo(&world, plant, photo));
 }
 
+/// An open bug. Before it lets go, a carrier asks the plant to make sure of the copies, and its sync waits for that.
+#[test]
+#[should_panic(expected = "a sync with nothing missing takes one round trip")]
+fn a_carrier_lets_go_of_a_delivered_shift_with_no_further_round_trip() {
+    let (mut world, [plant, _]) = fleet();
+    let [writer, carrier] = tablets(&mut world);
+    world.sync(carrier, plant).unwrap();
+    count(&mut world, writer, "A");
+    world.sync(writer, carrier).unwrap();
+    world.sync(writer, plant).unwrap();
+    world.run_for(10_000);
+    let synced = world.sync(carrier, plant).unwrap();
+    world.run_for(10_000);
+    assert_eq!((synced.sent + synced.received, carried(&world, carrier)), (0, 0));
+    assert_eq!(synced.round_trips, 1, "a sync with nothing missing takes one round trip");
+}
+
 #[test]
 fn a_plant_takes_the_photo_of_a_shift_that_it_defers() {
     let (mut world, [north, south]) = fleet();
