@@ -805,6 +805,23 @@ fn plants_drop_again_after_an_object_was_lost_while_the_other_place_was_away() {
     assert_eq!(archive(&mut world, plants[0]).stalled, None);
 }
 
+/// An open bug. The list of addresses has no checksum, so a damaged id can outrank the right one in every place.
+#[test]
+#[should_panic(expected = "it stands in for another archive")]
+fn one_damaged_list_of_addresses_puts_no_rebuilt_plant_in_doubt() {
+    let (mut world, [plant]) = fleet();
+    work(&mut world, plant, "A", 10);
+    world.kill(plant);
+    world.places()[1].edit(|objects| {
+        let mut list = objects["addresses"].to_vec();
+        *list.iter_mut().rfind(|digit| digit.is_ascii_digit()).unwrap() = b'f';
+        objects.insert("addresses".to_owned(), list.into());
+    });
+    rebuild(&mut world, plant);
+    run_for(&mut world, 60_000);
+    assert_eq!(world.read(plant, "A-0").unwrap()["status"], "held");
+}
+
 #[test]
 fn a_rebuilt_plant_that_has_not_heard_a_place_vouches_for_no_new_or_wiped_one() {
     let (mut world, [plant]) = fleet();
