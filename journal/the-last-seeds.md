@@ -62,31 +62,47 @@ A reading and a drop that together take over a minute can still pass the five mi
 
 Before the last work on speed had landed, 100 seeds from 910000000 were played with each of the 13 themes and with none. So were 100 from 920000000 with each of `photos`, `eras` and `stamps`. None failed.
 
-The last sweep was of an optimised build of `8a9b01e8`, with seeds from 930000000. It was to have 10,000 plain seeds and 1,000 of each theme, and ran on the time that other work left idle.
+The last sweep had seeds from 930000000, and optimised builds. It began at `8a9b01e8`, and went on at `0d2f4887`, which has two later fixes.
+**It fell short of its aim** of 10,000 plain seeds and 1,000 of each theme, since it ran on the time that other work left idle. The planted bugs were not run, but their patches still apply.
 
-| theme | seeds | failures |
-| --- | --- | --- |
-| Plain | 3,325 | 1 |
-| `beats` | 225 | 0 |
-| `budgets` | 325 | 0 |
-| `clones` | 550 | 0 |
-| `disks` | 325 | 0 |
-| `eras` | 500 | 0 |
-| `leaving` | 325 | 0 |
-| `links` | 475 | 0 |
-| `losses` | 300 | 0 |
-| `members` | 300 | 0 |
-| `photos` | 500 | 0 |
-| `sick` | 525 | 0 |
-| `sites` | 300 | 0 |
-| `stamps` | 450 | 3 |
-| All | 8,425 | 4 |
+| theme | at `8a9b01e8` | at `0d2f4887` | seeds | failures |
+| --- | --- | --- | --- | --- |
+| Plain | 5,025 | 1,925 | 6,950 | 3 |
+| `beats` | 500 | 100 | 600 | 0 |
+| `budgets` | 500 | 175 | 675 | 0 |
+| `clones` | 800 | 200 | 1,000 | 0 |
+| `disks` | 500 | 175 | 675 | 0 |
+| `eras` | 775 | 200 | 975 | 5 |
+| `leaving` | 500 | 150 | 650 | 1 |
+| `links` | 700 | 275 | 975 | 0 |
+| `losses` | 500 | 125 | 625 | 0 |
+| `members` | 500 | 125 | 625 | 0 |
+| `photos` | 800 | 175 | 975 | 0 |
+| `sick` | 800 | 200 | 1,000 | 0 |
+| `sites` | 575 | 150 | 725 | 0 |
+| `stamps` | 700 | 225 | 925 | 3 |
+| All | 13,175 | 4,200 | 17,375 | 12 |
 
 ### Every failure
 
-| seed | what it showed | whose fault | outcome |
-| --- | --- | --- | --- |
-| `stamps` 930000145 | Plants never dropped. An era's manifest was lost from one archive while the other was away, and so the other could never be filled. Every log still had the history. | The product's. A plant can write an era again from its log, but does so only for a drop, which needs both archives first. The simulator had also taken the last lasting copy, since it counted one in the folder under an unmounted share. | Open, with a marked test in `eras.rs` |
-| Plain 930002341 | A sync with nothing missing took 3 kB. A carrier told its only plant dozens of lags of tablets whose clocks had jumped, as it does at each sync until a second plant has their shifts. | The product's | Open, with a marked test in `ages.rs` |
-| `stamps` 930000131, and `eras` 9526 from another sweep | No photo or era was archived, since a place had no id. Rot had taken one id, and a power cut the other. Each status named the remedy. | The simulated operator's. It mends a lost id, but passed that over if every place was empty just then, since plants must name new archives by themselves. | The operator now also acts if a fault has taken that place's id. Both seeds pass. |
-| `stamps` 930000045 | No plant ever counted. A plant lost its disk before `found` had ended, and the operator stopped asking. Each status said to run `found`. | The simulated operator's, by inference. It stops only at a refusal that asks for `--force` or forbids the command, and later looks for `--force` only in statuses. | The check is unchanged, so the seed still fails. |
+None was a loss or a wrong answer. A seed replays only at its commit, which is `8a9b01e8` unless the seed has a star, and then `0d2f4887`. A seed stops at its first failure, so its later checks were not made.
+
+These are faults of the product. Each is open, and the first four have tests that are marked to fail.
+
+| seed | what it showed | cause |
+| --- | --- | --- |
+| `stamps` 930000145 | Plants never dropped, though every log still had the history. | An era's manifest was lost from one archive while the other was away, so the other could never be filled. A plant can write an era again from its log, but does so only for a drop, which needs both archives first. The simulator had also taken the last lasting copy, since it counted one in the folder under an unmounted share. |
+| `eras` 930000824\* | A rebuilt plant took a sound archive for a stand-in, refused readings, and asked for `archive accept`. | A lying archive gave the file `addresses` with one bit of an id flipped. That file has no checksum, the false id was the greater, and plants wrote it to every archive. We first feared a loss, since each status said era 0. Every plant had all of the latest era. |
+| Plain 930002341 | A sync with nothing missing took 3 kB. | A carrier told its only plant the lags of tablets whose clocks had often jumped. It does so at each sync, until a second plant has their shifts. |
+| Plain 930003818 | A sync with nothing missing took two round trips. | A carrier asked for assurance before it let go of a shift. Mostly that is over before the sync that is measured. |
+| `eras` 930000783 | A hold could not be read at its own plant after 2.3 s. | That plant, a clone, leapt 0.4 s after the hold, and was still waiting at its start. It had the hold. The known issues already listed this delay. |
+
+In these the product did as its manual says, and the simulator asked for more. No check was changed, so all but the first row still fail.
+
+| seed | what it showed | cause |
+| --- | --- | --- |
+| `stamps` 930000131, and `eras` 9526 from another sweep | Nothing was archived, since a place had no id. Each status named the remedy. | Rot had taken one id, and a power cut the other. The operator mends a lost id, but passed that over if every place was empty just then. It now also acts if a fault has taken that place's id, and both seeds pass. |
+| `stamps` 930000045, and `eras` 930000656 and 930000902\* | No plant ever counted, and each status said to run `found`. | A disk was lost before the founding had ended, or the only plant lost every trace of it. The operator heeds only a status that asks for `--force`. In a trial it ran `found`, and the first two seeds then passed. |
+| `eras` 930000710 | A forced retirement was cut off by a leap. | The simulator restarts a leaping plant at once, where a real node gives its requests 5 s. That is from the trace, and was not tried. |
+| `leaving` 930000619\* | A retirement said that it had only begun. | Five of eleven plants were in touch. The checker counts only the nine that were left, as in [`leaving` 610000098](seven-seeds.md). |
+| Plain 930005516\* | A carrier kept a shift that every plant had. | It had met a plant that the fleet had retired and, by inference, forgotten. The specification says to revoke such a plant, as in [`budgets` 7711317](seven-seeds.md). |
