@@ -1,11 +1,15 @@
 //! A plant's record of the tablets that it has found to be slow. What they dated before that check has no mark of it.
 //!
 //! A tablet keeps such a record of those whose work it carries, against its own clock, and passes that on with the work.
+//!
+//! Work never gets ahead of its lags. A node imports nothing until the checks that came before it on its link are saved,
+//! and a tablet tells the saved lags of a writer before it sends that writer's packs.
 
 use super::{CLOCK_LAG_MS_MAX, Telling};
-use crate::message::{Message, Offer};
+use crate::message::{Message, Offer, TransferId};
 use crate::{Class, LinkId, Node, Reply};
 use bytes::Bytes;
+use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Role, WriterId, cbor_struct};
 
@@ -64,6 +68,10 @@ pub(crate) struct Lags {
     replies: Vec<Reply<()>>,
     /// The links whose checks a job is saving.
     saving: Vec<Option<LinkId>>,
+    /// How many more saves must end before what each of these transfers has brought is imported.
+    awaited_saves: BTreeMap<TransferId, u8>,
+    /// Those of `all` that each link has been told.
+    told: BTreeMap<LinkId, Vec<Lag>>,
     has_changed: bool,
 }
 
@@ -76,6 +84,8 @@ impl Lags {
             unsaved: Vec::new(),
             replies: Vec::new(),
             saving: Vec::new(),
+            awaited_saves: BTreeMap::new(),
+            told: BTreeMap::new(),
             has_changed: false,
         }
     }
@@ -124,9 +134,29 @@ impl Lags {
         }
     }
 
-    /// What a tablet knows of the clocks of those whose work it offers.
-    pub fn carried(&self, node: &Node, offers: &[Offer]) -> Option<Message> {
-        Lag::to_go_with(if node.role() == Role::Tablet { &self.all } else { &[] }, node, offers)
+    /// What a tablet knows of these writers' clocks, and has yet to tell on `link`. The caller must send it.
+    pub fn take_untold(&mut self, node: &Node, link: LinkId, is_meant: impl Fn(WriterId) -> bool) -> Option<Message> {
+        if node.role() != Role::Tablet {
+            return None;
+        }
+        self.told.retain(|link, _| node.link(*link).is_some());
+        let told = self.told.entry(link).or_default();
+        told.retain(|it| self.all.contains(it));
+        let lags = Vec::from_iter(self.all.iter().copied().filter(|it| is_meant(it.tablet) && !told.contains(it)));
+        told.extend(&lags);
+        (!lags.is_empty()).then(|| Message::Lags { wall_ms: node.wall_ms(), lags })
+    }
+
+    /// A suffix has come. Later checks do not hold it back, so a tablet that never stops recording still gets its work in.
+    pub fn on_suffix(&mut self, link: LinkId, transfer: TransferId) {
+        if self.holds_up(link) {
+            let is_for_the_next_save = self.unsaved.iter().any(|it| it.0 == Some(link));
+            self.awaited_saves.insert(transfer, 1 + u8::from(is_for_the_next_save));
+        }
+    }
+
+    pub fn holds_back(&self, transfer: TransferId) -> bool {
+        self.awaited_saves.contains_key(&transfer)
     }
 
     /// A sync ends only once its tablet's lags are saved.
@@ -172,6 +202,8 @@ impl Lags {
                 }
                 (lags.latest_ms, lags.all, lags.has_changed) = (all.iter().map(Lag::checked_ms).max(), all, true);
                 std::mem::take(&mut lags.saving).into_iter().flatten().for_each(|link| node.stir(link));
+                lags.awaited_saves.values_mut().for_each(|saves| *saves -= 1);
+                lags.awaited_saves.retain(|_, saves| *saves > 0);
                 replies.into_iter().for_each(|reply| reply(Ok(())));
                 lags.save(node);
             },

@@ -251,6 +251,7 @@ impl Intake {
         &mut self,
         node: &Node,
         is_from_tablet: impl Fn(Source) -> bool,
+        is_held_back: impl Fn(Source) -> bool,
         terms: impl Fn(Source) -> Terms,
     ) -> Vec<(Class, Work)> {
         let (mut work, mut group) = (Vec::new(), Vec::new());
@@ -258,11 +259,12 @@ impl Intake {
             node.role() == Role::Plant && queue.bytes <= GROUPED_BYTES && is_from_tablet(*source)
         };
         let gap_ms = |queue: &Queue| if queue.is_passing { node.tuning().passing_gather_ms } else { GROUP_GAP_MS };
-        let waiting = self.queues.iter().filter(|(source, queue)| !queue.busy && may_group(source, queue));
+        let may_start = |source: &Source, queue: &Queue| !queue.busy && !is_held_back(*source);
+        let waiting = self.queues.iter().filter(|(source, queue)| may_start(source, queue) && may_group(source, queue));
         let due_ms = waiting.map(|(_, queue)| self.grouped_ms.map_or(0, |last_ms| last_ms + gap_ms(queue))).min();
         let is_group_due = !self.is_grouping && due_ms.is_some_and(|due_ms| due_ms <= node.now_ms());
         self.group_due_ms = None;
-        for (source, queue) in self.queues.iter_mut().filter(|(_, queue)| !queue.busy) {
+        for (source, queue) in self.queues.iter_mut().filter(|(source, queue)| may_start(source, queue)) {
             let may_group = may_group(source, queue);
             if may_group && (!is_group_due || group.len() >= BATCH_SUFFIXES) {
                 self.group_due_ms = due_ms;

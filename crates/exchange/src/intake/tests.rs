@@ -13,7 +13,7 @@ fn take_work(intake: &mut Intake, bench: &mut Bench, tablet: Option<WriterId>) -
         is_stream: true,
         is_shift: false,
     };
-    intake.take_work(bench.node(), |_| tablet.is_some(), |_| terms)
+    intake.take_work(bench.node(), |_| tablet.is_some(), |_| false, |_| terms)
 }
 
 #[test]

@@ -28,7 +28,7 @@ impl Exchange {
             }
         }
         let (offers, standing) = (self.opening_offers(id, theirs), self.vouching.standing_for(&self.node, id));
-        let lags = self.telling.lags.carried(&self.node, &offers);
+        let lags = self.telling.lags.take_untold(&self.node, id, |writer| offers.iter().any(|it| it.writer == writer));
         let whole = self.node.is_whole().then(|| self.node.chains(|chains| chains.history_hash()));
         let loose = if self.node.role == Role::Tablet { self.held.loose_digest() } else { 0 };
         let willing = self.willing_to_be_referred(id);

@@ -47,7 +47,7 @@ impl Exchange {
     pub(super) fn start_imports(&mut self) {
         self.held.retry_waiting(&mut self.node);
         self.intake.empty_inbox(&self.node, self.is_lagging(), self.spread.gather_ms(&self.node));
-        let Exchange { node, intake, downloads, fetch, held, .. } = self;
+        let Exchange { node, intake, downloads, fetch, held, telling, .. } = self;
         let download = |source| match source {
             Source::Transfer(id) => Some((id, downloads.get(id).expect("a transfer outlives its queue"))),
             _ => None,
@@ -82,7 +82,8 @@ impl Exchange {
             Terms { origin, shelve, class, is_stream, is_shift }
         };
         let is_from_tablet = |source| download(source).is_some_and(|(_, (link, _))| node.tablet_at(link).is_some());
-        for (class, work) in intake.take_work(node, is_from_tablet, terms) {
+        let is_held_back = |source| matches!(source, Source::Transfer(id) if telling.lags.holds_back(id));
+        for (class, work) in intake.take_work(node, is_from_tablet, is_held_back, terms) {
             match work {
                 Work::Import(import) => self.run_import(class, import),
                 Work::Verify(early, batch) => {

@@ -26,6 +26,11 @@ impl Exchange {
         {
             self.uploads.say_before_end(id, transfer, word);
         }
+        if let Want::Chains { chains, .. } = &want
+            && let Some(lags) = self.telling.lags.take_untold(&self.node, id, |of| chains.iter().any(|it| it.0 == of))
+        {
+            self.node.send(id, &lags);
+        }
         // A tablet asks a plant for a photo only to show it, and for one at a time.
         let is_shown_from_elsewhere = |photos: &[_]| matches!(photos, [photo] if self.node.tablet_at(id).is_some() && self.node.view.stores_photo(*photo).is_no());
         match &want {
@@ -79,8 +84,15 @@ impl Exchange {
     /// Goes on as if a transfer had brought this one suffix.
     pub(super) fn downloaded(&mut self, link: LinkId, purpose: Purpose, suffix: Spool) -> TransferId {
         let transfer = self.downloads.open_ended(link, purpose, self.node.now_ms());
-        self.intake.push(Source::Transfer(transfer), suffix, None);
+        self.queue_for_import(transfer, suffix);
         transfer
+    }
+
+    fn queue_for_import(&mut self, transfer: TransferId, suffix: Spool) {
+        if let Some((link, _)) = self.downloads.get(transfer) {
+            self.telling.lags.on_suffix(link, transfer);
+        }
+        self.intake.push(Source::Transfer(transfer), suffix, None);
     }
 
     pub(super) fn on_data(
@@ -124,7 +136,7 @@ impl Exchange {
             (Ok(Some(photo)), Some((_, Purpose::SoughtPhoto))) => self.on_sought_photo_came(transfer, photo),
             (Ok(Some(photo)), _) if self.is_saved_apart(transfer) => self.on_photo_came(transfer, photo),
             (Ok(Some(suffix)), _) => {
-                self.intake.push(Source::Transfer(transfer), suffix, None);
+                self.queue_for_import(transfer, suffix);
                 self.fetch.wants.stir();
             }
             (Ok(None), _) => {}

@@ -321,6 +321,86 @@ fn carriers_pass_a_slow_tablets_lag_on_whatever_their_own_clocks_show() {
     }
 }
 
+/// A tablet that is an hour slow has a standing link to a carrier whose jobs are late, and records Q. `deliver` takes that to
+/// the first of two plants, to which the carrier may be linked too. Gives the seeds on which a recall then spares Q.
+fn seeds_that_spare(is_linked: bool, deliver: impl Fn(&mut World, [NodeId; 3])) -> Vec<u64> {
+    let spares = |seed: &u64| {
+        let mut world = World::new(*seed);
+        let plant = world.add_plant("plant", &[]);
+        world.add_plant("other", &[plant]);
+        let carrier = world.add_tablet("carrier", is_linked.then_some(plant).as_slice());
+        let list = if seed.is_multiple_of(2) { WorkList::All } else { only_p() };
+        world.set_work_list(carrier, list).unwrap();
+        let tablet = world.add_tablet("tablet", &[carrier]);
+        world.jump_clock(tablet, -60 * MINUTE_MS as i64);
+        world.run_for(5_000);
+        world.slow_down(carrier, 200);
+        let mut shop = Shop { world, plant, tablet, orders: 0 };
+        shop.measure_by_the_gauge("Q");
+        deliver(&mut shop.world, [tablet, carrier, plant]);
+        assert!(has_q(&shop.world, plant), "seed {seed}");
+        shop.recall_the_last_ten_minutes();
+        shop.spares("Q")
+    };
+    (0..40).filter(spares).collect()
+}
+
+fn has_q(world: &World, node: NodeId) -> bool {
+    world.read(node, "Q").is_ok_and(|it| it["measurements"]["C"].is_object())
+}
+
+#[test]
+fn a_carrier_passes_a_lag_on_with_the_work_whenever_its_sync_begins() {
+    let spared = seeds_that_spare(false, |world, [_, carrier, plant]| {
+        for _ in 0..100 {
+            if !has_q(world, plant) {
+                world.sync(carrier, plant).unwrap();
+            }
+        }
+    });
+    assert_eq!(spared, [0; 0]);
+}
+
+#[test]
+fn a_carrier_passes_a_lag_on_over_a_link_that_opened_before_the_work_had_come() {
+    let spared = seeds_that_spare(true, |world, [tablet, carrier, plant]| {
+        // The tablet's time comes after 2 s, and the pack a round trip later.
+        world.set_distance(tablet, carrier, 2_000);
+        world.run_for(3_000);
+        world.drop_connections(carrier, plant);
+        assert!(world.run_until(MINUTE_MS, |world| has_q(world, plant)));
+    });
+    assert_eq!(spared, [0; 0]);
+}
+
+#[test]
+fn a_carrier_that_loses_power_has_the_lag_of_all_the_work_that_it_still_has() {
+    let spared = seeds_that_spare(false, |world, [tablet, carrier, plant]| {
+        let writer = world.identity(tablet).id();
+        assert!(world.run_until(MINUTE_MS, |world| {
+            let store = world.replica(carrier).store();
+            !store.snapshot().tips(writer).is_empty() || !store.shelf().list().is_empty()
+        }));
+        world.kill(tablet);
+        world.restart(carrier);
+        world.sync(carrier, plant).unwrap();
+    });
+    assert_eq!(spared, [0; 0]);
+}
+
+#[test]
+fn a_tablet_that_tells_its_time_without_rest_still_gets_its_work_in() {
+    let spared = seeds_that_spare(true, |world, [tablet, _, plant]| {
+        for _ in 0..2_000 {
+            if !has_q(world, plant) {
+                crate::split_fleet::count(world, tablet, "A");
+                world.run_for(20);
+            }
+        }
+    });
+    assert_eq!(spared, [0; 0]);
+}
+
 /// An open bug. A carrier tells every lag of a writer at each sync, until a second plant has that writer's shift.
 #[test]
 #[should_panic(expected = "a sync with nothing missing is small")]
