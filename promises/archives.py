@@ -10,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from net import REFUSING, SILENT
-from nodes import Fleet, Node, cli, now, sha
+from nodes import Fleet, Node, cli, cli_or_fail, now, sha
 from record import Json
 
 
@@ -173,7 +173,7 @@ def has_settled(plant: Node) -> bool:
 
 
 def command(fleet: Fleet, verb: str, *only: Path) -> None:
-    done = cli("archive", verb, *fleet.archive_options(*only), "--fleet", fleet.id)
+    done = cli_or_fail("archive", verb, *fleet.archive_options(*only), "--fleet", fleet.id)
     said = (done.stdout + done.stderr).decode()
     fleet.events.append({"is": "archive-command", "verb": verb, "t": now(), "exit": done.returncode, "said": said})
 

@@ -52,8 +52,9 @@ def at_rest(fleet: Fleet) -> bool:
 def stays_at_rest(fleet: Fleet) -> bool:
     """Plants write voids and adopt in the background, and each may wait its turn for some seconds."""
     entries = fleet.plants[0].status().get("entries")
-    moves = at_rest(fleet) and within(3, lambda: fleet.plants[0].status().get("entries") != entries, 0.3)
-    return not moves and at_rest(fleet)
+    if not at_rest(fleet):
+        return False
+    return not within(3, lambda: fleet.plants[0].status().get("entries") != entries, 0.3) and at_rest(fleet)
 
 
 def adopt_stranded(fleet: Fleet) -> None:

@@ -13,7 +13,7 @@ import power
 from archives import Archives
 from ending import Asker
 from net import Pair, both_ways
-from nodes import Fleet, Node, cli, now, within
+from nodes import Fleet, Node, cli, cli_or_fail, now, within
 from parts import SHARED
 from record import Json
 
@@ -62,7 +62,7 @@ class Nemesis:
         within(RECOVERY_S, lambda: node.call("GET", "status")[0]["code"] == 200)
         for record in node.data.glob("store/damaged-*") if "wide_damage" in self.fleet.theme.troubles else []:
             record.unlink()  # The operator accepts the loss.
-        done, after = cli("backup", "--data", node.data, "--output", path, program=node.program), node.status()
+        done, after = cli_or_fail("backup", "--data", node.data, "--output", path, program=node.program), node.status()
         is_bare = not any(after.get(it) for it in (["ready"] if node.role == "plant" else ["entries", "deferred"]))
         self.command("backup", node, done.returncode, done.stderr, began=began, is_bare=is_bare and "role" in after)
         return not done.returncode

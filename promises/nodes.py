@@ -43,6 +43,14 @@ def cli(*words: object, program: str = BINARY) -> subprocess.CompletedProcess[by
     return subprocess.run([program, *map(str, words)], capture_output=True, timeout=90, check=False)
 
 
+def cli_or_fail(*words: object, program: str = BINARY) -> subprocess.CompletedProcess[bytes]:
+    """For a command that must succeed. If its time runs out, that breaks its check, and the rest of the run is still judged."""
+    try:
+        return cli(*words, program=program)
+    except subprocess.TimeoutExpired as error:
+        return subprocess.CompletedProcess(error.cmd, -1, b"", str(error).encode())
+
+
 def sha(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()
 

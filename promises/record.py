@@ -101,7 +101,7 @@ def merge_shares(folder: Path) -> list[Json]:
     hosts = sorted({file.name.split("-")[1] for file in folder.glob("events-*.jsonl*")})
     events = [it for host in hosts for it in read_share(sorted(folder.glob(f"events-{host}-*.jsonl*")))]
     rests = [it for it in events if it["is"] == "rest"]
-    for call in (it for it in events if "code" in it):
+    for call in (it for it in events if "code" in it or it["is"] == "error"):  # An error is known by its call's time.
         call |= {"t0": call["t0"] - SKEW_S, "t1": call["t1"] + SKEW_S}
     losses = [it for it in events if "lost_life" in it]
     for sync in (it for it in events if it["is"] == "sync"):
