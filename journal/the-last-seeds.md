@@ -34,6 +34,7 @@ These were changed during [the last fault runs](the-last-fault-runs.md) and the 
 | The theme `backlog` cuts off a whole site only if the rest is a majority. | That is one fault fewer in that theme. Such a split made too few ticks for the backlog that the theme demands. |
 | CI's short runs do not time the reads whose callers gave up. | That demand is new, so CI demands no less than it did. Long runs have it. |
 | With `--give-up-s`, a fleet run's plant may not know an assembly. | As strict. The writers' tallies still miss an answered order, and an order that was given up still fails the run. |
+| `cases/room.py` cuts the zeros after an old release's log, if that log ends with a sector. | As strict. It keeps cases out of a stated limit, and no check changed. Two cases still steer into that limit. |
 | The test of an escape across a drop in `floor.rs` | Stricter. It has its three cases and a fourth, in both formats. |
 
 ## Three old seeds
@@ -62,26 +63,28 @@ A reading and a drop that together take over a minute can still pass the five mi
 
 Before the last work on speed had landed, 100 seeds from 910000000 were played with each of the 13 themes and with none. So were 100 from 920000000 with each of `photos`, `eras` and `stamps`. None failed.
 
-The last sweep had seeds from 930000000, and optimised builds. It began at `8a9b01e8`, and went on at `0d2f4887`, which has two later fixes.
+The last sweep had seeds from 930000000, and optimised builds. It began at `8a9b01e8`, and went on at `0d2f4887`, which has two later fixes. No seed of it was played on the fixes that came after that.
 **It fell short of its aim** of 10,000 plain seeds and 1,000 of each theme, since it ran on the time that other work left idle. The planted bugs were not run, but their patches still apply.
 
 | theme | at `8a9b01e8` | at `0d2f4887` | seeds | failures |
 | --- | --- | --- | --- | --- |
-| Plain | 5,025 | 1,925 | 6,950 | 3 |
-| `beats` | 500 | 100 | 600 | 0 |
-| `budgets` | 500 | 175 | 675 | 0 |
+| Plain | 5,025 | 2,100 | 7,125 | 3 |
+| `beats` | 500 | 200 | 700 | 0 |
+| `budgets` | 500 | 200 | 700 | 0 |
 | `clones` | 800 | 200 | 1,000 | 0 |
 | `disks` | 500 | 175 | 675 | 0 |
 | `eras` | 775 | 200 | 975 | 5 |
-| `leaving` | 500 | 150 | 650 | 1 |
+| `leaving` | 500 | 175 | 675 | 1 |
 | `links` | 700 | 275 | 975 | 0 |
-| `losses` | 500 | 125 | 625 | 0 |
-| `members` | 500 | 125 | 625 | 0 |
-| `photos` | 800 | 175 | 975 | 0 |
+| `losses` | 500 | 175 | 675 | 0 |
+| `members` | 500 | 175 | 675 | 0 |
+| `photos` | 800 | 200 | 1,000 | 0 |
 | `sick` | 800 | 200 | 1,000 | 0 |
-| `sites` | 575 | 150 | 725 | 0 |
-| `stamps` | 700 | 225 | 925 | 3 |
-| All | 13,175 | 4,200 | 17,375 | 12 |
+| `sites` | 575 | 225 | 800 | 0 |
+| `stamps` | 700 | 275 | 975 | 3 |
+| All | 13,175 | 4,775 | 17,950 | 12 |
+
+One more batch, of `eras` 930000625 to 930000649, ran out of time and is not in the table. Played again one by one, 24 of those seeds passed. **`eras` 930000633 was not judged:** it had not ended after 108 s of a core.
 
 ### Every failure
 
