@@ -134,7 +134,7 @@ impl Held {
                 let left =
                     held.copies.end_fetch(taken.names, (taken.has_failed || problem.is_some()).then_some(again_ms));
                 // The tick has gone into that plant's log since its hello, so a start has not heard all that the plant holds.
-                let own = left.into_iter().find(|(_, listed)| listed.is_by(node.me()));
+                let own = left.into_iter().find(|(_, listed)| listed.writer() == Some(node.me()));
                 if let Some((link, _)) = own.filter(|_| !taken.has_refused && !node.host().is_ready()) {
                     held.events.push(Event::Reopen(link));
                 }

@@ -4,6 +4,7 @@
 //! can be asked for the missing packs at whichever plant it next meets.
 
 mod fetching;
+mod wanted;
 
 use super::room::{key_of, name_of};
 use crate::LinkId;
@@ -11,6 +12,7 @@ use crate::message::ChainTip;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Hash, WriterId, cbor_struct};
 use twinlaw_store::Verified;
+use wanted::Wanted;
 
 /// The suffixes in one list or one fetch, and the bytes after which a fetch takes no more.
 const BATCH_SUFFIXES: usize = 256;
@@ -33,8 +35,8 @@ impl Listed {
         Listed { name: name_of(suffix), end: key_of(suffix), size_bytes: suffix.size_bytes() }
     }
 
-    fn is_by(&self, writer: WriterId) -> bool {
-        self.end.is_some_and(|(by, _)| by == writer)
+    fn writer(&self) -> Option<WriterId> {
+        self.end.map(|(writer, _)| writer)
     }
 }
 
@@ -44,8 +46,7 @@ pub(super) struct Copies {
     stuck: BTreeMap<u64, Listed>,
     told: BTreeMap<LinkId, u64>,
     numbered: u64,
-    /// What other plants have listed, and on which links.
-    wanted: BTreeMap<Hash, (Listed, BTreeSet<LinkId>)>,
+    wanted: Wanted,
     /// What has been fetched already. It may have left the shelf again, since the log had it.
     seen: BTreeSet<Hash>,
     /// The links whose first list has ended, and those of them from which all of it has been fetched.
@@ -107,10 +108,10 @@ impl Copies {
             self.note_copied();
         }
         for listed in list.into_iter().filter(|listed| !self.seen.contains(&listed.name)) {
-            if self.wanted.len() >= NAMES_MAX && !self.wanted.contains_key(&listed.name) {
+            if self.wanted.len() >= NAMES_MAX && !self.wanted.has(&listed.name) {
                 return Err("more is stuck at the other plants than a shelf takes");
             }
-            self.wanted.entry(listed.name).or_insert((listed, BTreeSet::new())).1.insert(link);
+            self.wanted.add(listed, link);
         }
         Ok(())
     }
@@ -127,17 +128,17 @@ impl Copies {
 
     /// Whether another plant may have something stuck that this one lacks.
     pub fn is_behind(&self) -> bool {
-        !self.wanted.is_empty()
+        self.wanted.len() > 0
     }
 
     /// Whether the plant on this link has listed something that this one has yet to copy.
     pub fn is_behind_on(&self, link: LinkId) -> bool {
-        self.wanted.values().any(|(_, holders)| holders.contains(&link))
+        self.wanted.has_any_on(link)
     }
 
     /// The same for one writer's suffixes.
     pub fn lacks_any_by(&self, writer: WriterId, link: LinkId) -> bool {
-        self.wanted.values().any(|(listed, holders)| listed.is_by(writer) && holders.contains(&link))
+        self.wanted.has_any_by(writer, link)
     }
 
     pub fn is_fetching_on(&self, link: LinkId) -> bool {
@@ -148,10 +149,7 @@ impl Copies {
         self.told.retain(|link, _| is_up(link));
         self.listed.retain(&is_up);
         self.copied.retain(&is_up);
-        self.wanted.retain(|_, (_, holders)| {
-            holders.retain(&is_up);
-            !holders.is_empty()
-        });
+        self.wanted.keep_links(is_up);
     }
 
     /// Begins a fetch from the holder that `choose` picks. What `is_here` is wanted no longer.
@@ -161,18 +159,18 @@ impl Copies {
         mut choose: impl FnMut(&BTreeSet<LinkId>) -> Option<LinkId>,
     ) -> Option<(LinkId, Vec<Hash>)> {
         let (mut from, mut names, mut here, mut size_bytes) = (None, Vec::new(), Vec::new(), 0);
-        for (name, (listed, holders)) in self.wanted.iter().take(BATCH_SUFFIXES) {
+        for (listed, holders) in self.wanted.all().take(BATCH_SUFFIXES) {
             if listed.end.is_some_and(&is_here) {
-                here.push(*name);
+                here.push(listed.name);
                 continue;
             }
             from = from.or_else(|| choose(holders));
             if size_bytes < BATCH_BYTES && from.is_some_and(|link| holders.contains(&link)) {
                 size_bytes = listed.size_bytes.saturating_add(size_bytes);
-                names.push(*name);
+                names.push(listed.name);
             }
         }
-        here.iter().for_each(|name| _ = self.wanted.remove(name));
+        here.iter().for_each(|name| self.wanted.remove(name));
         self.fetch = Some((from?, names));
         self.fetch.clone()
     }
@@ -182,15 +180,8 @@ impl Copies {
         brought.into_iter().for_each(|name| self.note_seen(name));
         let Some((link, names)) = self.fetch.take() else { return Vec::new() };
         self.rest_ms = again_ms.unwrap_or(0);
-        let mut left = Vec::new();
-        for name in names.iter().filter(|_| again_ms.is_none()) {
-            let Some((listed, holders)) = self.wanted.get_mut(name) else { continue };
-            left.extend(holders.remove(&link).then_some((link, *listed)));
-            if holders.is_empty() {
-                self.wanted.remove(name);
-            }
-        }
-        left
+        let asked = names.iter().filter(|_| again_ms.is_none());
+        asked.filter_map(|name| Some((link, self.wanted.remove_holder(name, link)?))).collect()
     }
 }
 
