@@ -5,7 +5,7 @@ The working day has targets for nine single costs, and one for the time until a 
 
 | cost | `cb3e7c20` | target; goal | latest | verdict |
 | --- | --- | --- | --- | --- |
-| Cores that eras take at a signer | 0.62 and 1.45 | 0.35 and 0.55; 0.12 and 0.25 | See [cheaper eras](cheaper-eras.md) | |
+| Cores that eras take at a signer | 0.62 and 1.45 | 0.35 and 0.55; 0.12 and 0.25 | [0.17 to 0.27 on one machine, and **0.6** for file rows at full size](eras-beside-their-round-trips.md) | Missed at full size |
 | A value of a CSV log, at a plant that gets it from another | 425 ns | 300; 200 | [258 to **322**](two-values-a-part.md#with-a-note-on-each-part) | Met in four runs of six |
 | A value with two on each part | 1,519 ns | 1,000; 500 | [**1,716 to 2,169**](two-values-a-part.md#with-a-note-on-each-part) | Missed, and worse than before |
 | A connected tablet's value: time at another plant | 750 µs | 350; 150 | [332 to **375**](../contributing/benchmarks.md#inspection-files), and [279](bytes-of-one-value.md#the-decision) with folders in memory | On the line |
@@ -15,7 +15,7 @@ The working day has targets for nine single costs, and one for the time until a 
 | The first listing by status, at 51 million entries | 44 s | 1 s; 50 ms | [29 ms after a restore, and **65 s** with no catalogue](recall-catalogue.md#tables-since-a-time-and-the-first-listing) | Met only with a catalogue |
 | An empty `table --since` there | 6.5 s | 0.5 s; 50 ms | [45 ms](recall-catalogue.md#tables-since-a-time-and-the-first-listing) | Met, except for archived parts |
 | Import on one core, against the fastest peer | 2.9 times | no slower; 4 | [2.9 times](../contributing/benchmarks.md#import), at `f0ba5f84` | Not shown |
-| Reconnect until saved, p99 | 2.1 s | 300 ms; 120 | [**336 to 369**](../docs/performance.md#the-working-day) | Missed |
+| Reconnect until saved, p99 | 2.1 s | 300 ms; 120 | [**328 to 360**](../docs/performance.md#the-working-day) | Missed |
 
 Two changes came after those figures, and were timed only on shared cores. [Sealing a log's notes apart](original-files.md#sealing-the-notes-apart) took 14 to 23% from its import in three pairs of runs. That may put it within its target, which no quiet run has checked.
 [A second pass over the reader](loading-a-csv.md#a-second-pass) took a tenth from `record`.

@@ -84,9 +84,9 @@ A model that had not written this read it for wrong answers and hangs, and found
 
 | must | last figure | the bottleneck | its roofline | tried |
 | --- | --- | --- | --- | --- |
-| Sound at 2.5 times | Refusals from 150 s, before the changes above | The largest plant's two cores, of which the tunnel, the generator and the host take 0.45 | An own order takes about 370 µs against an inferred floor of 70. With no lane ever loaded, the plant would save under a third. | This entry, [three](order-cost.md) [cheaper](cheaper-orders.md) [orders](orders-with-less-waste.md), and [sharing](sharing-orders.md) |
+| Sound at 2.5 times | [Receipts of 11 s, and 3.4% refused](full-size-at-the-end.md#the-reference-shift), with the changes above | The largest plant's two cores, of which the tunnel, the generator and the host take 0.45 | An own order takes about 370 µs against an inferred floor of 70. With no lane ever loaded, the plant would save under a third. | This entry, [three](order-cost.md) [cheaper](cheaper-orders.md) [orders](orders-with-less-waste.md), and [sharing](sharing-orders.md) |
 | At 6 times, clean refusals, holds within 2 s, and sound within a minute | Not run at full size. Holds' p99 was 6 to 15 s above. | The API's one thread, and holds themselves, which are never refused | Holds alone are then 1,100 a second, or 0.4 of a core. The other 3,700 requests need about 0.2 to be refused once. | This entry, [the door](order-queue.md), and [holds past capacity](waits-of-an-order.md#holds-past-capacity) |
-| Receipts in 60 ms and holds in 200, without slowed machines | 112 and 460 ms with all machines | A tick's wait, and syncs at two sites, on machines that lose time | 31 and 106 ms | [Where a receipt waits](where-a-receipt-waits.md), [its waits](waits-of-an-order.md), and [one sync](cheaper-orders.md#two-syncs-for-an-answer) |
+| Receipts in 60 ms and holds in 200, without slowed machines | 117 and 655 ms | A tick's wait, and syncs at two sites, on machines that lose time | 31 and 106 ms | [Where a receipt waits](where-a-receipt-waits.md), [its waits](waits-of-an-order.md), and [one sync](cheaper-orders.md#two-syncs-for-an-answer) |
 | 0.65 of `cb3e7c20`'s processor time | 0.99, and 0.76 with sharing, which was removed | A flat profile: loading 23%, imports 21%, HTTP 15%, and no function over 6% | No loading at all would give about 0.77. | [Less waste](orders-with-less-waste.md), and [sharing](sharing-orders.md) |
-| 100,000 orders in 12 s | 12.4 to 16.8 s on a loaded machine | Loading is 43%, and ticks on one thread 28%. | The ticks alone need 5 s. | [Streams of orders](streams-of-orders.md#the-roofline) |
+| 100,000 orders in 12 s | [Met on quiet cores](../contributing/benchmarks.md#a-file-of-orders), in 6.5 to 7.1 s. A loaded machine took 12.4 to 16.8 s. | Loading is 43%, and ticks on one thread 28%. | The ticks alone need 5 s. | [Streams of orders](streams-of-orders.md#the-roofline) |
 | The grown fleet is sound | Receipts 418 ms, releases 967 and holds 1,311, at an earlier build. Not run since. | The slowest machines' cores, and the largest plant at 1.5 times the orders | As for 2.5 times, and every plant imports all ticks and shifts | [What every plant pays](what-every-plant-pays.md), [more plants](cost-of-more-plants.md), and [the slowest plant](the-slowest-plant.md) |
