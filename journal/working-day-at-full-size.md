@@ -99,7 +99,7 @@ So we prepared afresh, with `--parts 200000 --tablets 900 --duration-s 180 --ord
 - **The largest plant did not recover while the load lasted,** even at half of the orders. Catch-up took 172 s at the p99, and 8.5% of all orders and 2.7% of the holds were refused.
   About 200 orders were still open 240 s after the end, so the run failed. We started every plant again to finish it and to read back.
 
-The third set took 107 core-hours. **So no working day of 40 plants has been read back whole, and the rough day has not been played.**
+The third set took 107 core-hours. **So these sets read no working day of 40 plants back whole, and did not play the rough day.** [The last runs](full-size-at-the-end.md) did both.
 
 ## What the runs changed
 
