@@ -85,6 +85,9 @@ The last sweep had seeds from 930000000, and optimised builds. It began at `8a9b
 | All | 13,175 | 4,775 | 17,950 | 12 |
 
 One more batch, of `eras` 930000625 to 930000649, ran out of time and is not in the table. Played again one by one, 24 of those seeds passed. **`eras` 930000633 was not judged:** it had not ended after 108 s of a core.
+Its trace looks like a fault of the product. One archive was put back while the other's share was away, and so eras 29 and 30 were lost. Plants began to archive that history again, and signed rival versions of those eras.
+For the 12 s that were traced after the faults, they then failed to make an era for want of an object, said that both archives lack the eras after 16, and took seconds of a core for each simulated second.
+We infer no loss: no era past 28 had been read back for a drop, and both archives had those from before the faults. Whether the stall ends is not known, and it has no test.
 
 ### Every failure
 
