@@ -259,13 +259,16 @@ async fn photo(State(api): State<Api>, Query(Photo { id }): Query<Photo>) -> Ans
         api.runtime.find_photo(id, reply);
         found
     };
-    let outcome = match find().await {
-        Ok(Some(bytes)) => Ok(bytes),
-        Ok(None) => match attempt().await {
-            // The photo may have been archived during the search. Only a search that begins now can show it lost.
+    let attempt_or_find = || async {
+        match attempt().await {
+            // The photo may have been archived since the last search. Only a search that begins now can show it lost.
             Err(why) if why.0.kind() == Code::ArchiveStalled => find().await.and_then(|found| found.ok_or(why)),
             outcome => outcome,
-        },
+        }
+    };
+    let outcome = match find().await {
+        Ok(Some(bytes)) => Ok(bytes),
+        Ok(None) => attempt_or_find().await,
         // An era may have the photo, and its block may be cached.
         Err(why) => attempt().await.map_err(|_| why),
     };
@@ -281,7 +284,7 @@ async fn photo(State(api): State<Api>, Query(Photo { id }): Query<Photo>) -> Ans
                 Problem::new(code, format!("{error}, and was not fetched: {why}"))
             };
             let outcome = match fetched.await {
-                Ok(_) => attempt().await,
+                Ok(_) => attempt_or_find().await,
                 Err(why) => Err(unfetched(why)),
             };
             outcome.map_err(|why| readiness.map_or_else(Problem, |()| why))
