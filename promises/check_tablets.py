@@ -109,4 +109,4 @@ def certain_forks(judge: Judge) -> set[str]:
         first_met = min((since for since, until in met[node] if loss["t"] < until), default=math.inf)
         is_blind = any(shift["t1"] < first_met for shift in kept[node, life + 1])
         forked |= {node} if is_blind and any(it["t0"] > loss.get("kept_until", 0) for it in kept[node, life]) else set()
-    return forked
+    return {name.removesuffix("-clone") for name in forked}  # A clone writes under its origin's name.
