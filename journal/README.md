@@ -217,6 +217,7 @@ For a first look, read these in order:
 - [Where the time goes at full size, and the working day](where-the-time-goes.md)
 - [The redesigned working day at full size](working-day-at-full-size.md)
 - [The last runs at full size](full-size-at-the-end.md)
+- [The last timings on one machine](the-last-timings.md)
 - [Each cost by itself: what is met, and what is left](costs-left.md)
 - [The promises of eras, budgets and lots, checked from outside](promises-for-years.md)
 - [The promises of founding and struck values, checked from outside](promises-of-founding-and-struck-values.md)
