@@ -136,7 +136,7 @@ What the product did:
 9. **One archive ended with a rival era that has no certificate,** and whose history no later era has. Its number fits a plant that was wiped as it wrote that era. `archive verify` and `archive export` say so and name the remedy,
    as [the specification](../spec/archive.md) demands, and no acknowledged entry was lost. But three plants had lost their disks, after which plants search for such eras. **Why that search did not bring it back is not traced,** since the folders had been deleted for room.
 10. Two of 187 dry runs of a lot's recall also listed a part outside the lot as becoming an escape. One of those parts got another recall's void at that moment. From reading the code, a dry run pays every step that a part is owed. This is open.
-11. The fix for (2) was incomplete. Two photos got one 503 each as they were delivered and archived, and a retry got them. From reading the code, the last attempt after a fetch does not search again.
+11. The fix for (2) was incomplete. Two photos got one 503 each as they were delivered and archived, and a retry got them. From reading the code, the last attempt after a fetch did not search again. It now does, but that came after these runs, and has no test of its own.
 12. Three syncs with nothing missing cost too much. One sent 52 kB just after its tablet had let go of history. Two at tablets with forked chains took 2.6 kB, and 11 round trips. None is traced.
 13. Two plants of four lost their disks in a flood, and missed the barrier. The runner then never gave the `found --force` that the statuses asked for, so they ended out of touch. The earlier refusals of releases are not traced. We suspect overload, as in (7).
 
