@@ -89,7 +89,7 @@ These were the harness's faults. In (a) to (d), a check demanded what the specif
 ## After the last changes
 
 These ran a plain release build of `0d2f4887`, with seeds from 1728001 up. Four ran at once on six cores each, and small fleets on four more. Records were judged on the same cores, but only in their idle time.
-The Python verifier replayed three exports of each run. The machine's host took up to 15% of the time, and the runs shared one disk. **Of 32 runs, 18 held. None showed the loss of acknowledged work, or a wrong reading or verdict.**
+The Python verifier replayed three exports of each run. The machine's host took up to 15% of the time, and the runs shared one disk. **Of 32 runs, 20 held. None showed the loss of acknowledged work, or a wrong reading or verdict.**
 
 | theme | seed | verdict |
 | --- | --- | --- |
@@ -109,8 +109,10 @@ The Python verifier replayed three exports of each run. The machine's host took 
 | `restores` | 22 | All 105 checks held, over 17 faults. |
 | `lost-cause` | 23 | All 108 checks held, over 25 faults. |
 | `lots` | 27 | All 111 checks held, over 18 faults. |
+| `budgets` | 29 | All 111 checks held, over 44 faults. |
 | `sick` | 33 | All 109 checks held, over 35 faults. |
 | `members` | 35 | All 106 checks held, over 23 faults. |
+| `sites` | 37 | All 110 checks held, over 31 faults. |
 | `eras-restores` | 01 | **Not judged.** A backup ran out of its 90 s by (8), which ended the run. |
 | `years` | 03 | `answered` broke 17 times by (5) and (6), `a dry run is true` twice by (10), and `errors have a cause` twice by (11). |
 | `lost-side` | 05 | `P8 recovers` and `dead neighbour` broke by (8). |
@@ -119,12 +121,10 @@ The Python verifier replayed three exports of each run. The machine's host took 
 | `photos` | 09 | `archives are whole` and `an archive's export is whole` broke by (9), `answered` once by (5), and `P7 cost` once by (12). |
 | `hosts.py` | 12 | Three hosts on loopback, two of them killed and one wiped. `errors have a cause` broke by (f). All held on the same record after that mend. |
 | `flood-clones` | 71 | `P8 recovers`, `dead neighbour`, `P9 out-of-touch` and `P8 comes to rest` broke by (13), `P7 cost` twice by (12), and `forks` by (h). |
-| `places` | 14 | **Not judged.** The time ran out. |
+| `places` | 14 | **Not judged.** It was still reading back after 18 minutes, and was stopped. |
 | `power` | 17 | `listings` and `struck held` broke by (g). |
-| `budgets` | 29 | **Not judged.** The time ran out. |
-| `counting` | 36 | **Not judged.** The time ran out. |
-| `sites` | 37 | **Not judged.** The time ran out. |
-| `site-loss` | 38 | **Not judged.** The time ran out. |
+| `counting` | 36 | **Not judged.** It was played, but the time ran out while its record was judged. |
+| `site-loss` | 38 | `P7 cost` broke once by (12). |
 
 **The time did not suffice for 39 of the 70 themes.** These were played only on the earlier build: `photos-buckets`, `hubs`, `relays`, `flood`, `crowd`, `eras-sick`, `writers`, `eras-rolling`, `eras-disaster`.
 These were not played here at all, though CI plays a short `eras-short`: `site-power`, `clones`, `disks`, `brokers`, `no-loss`, `stolen`, `frayed`, `sectors`, `wide`, `slow-disks`, `failing-disks`, `named-keepers`, `everything`, `again`, `doubts`, `webbed`, `webbed-no-loss`, `power-and-loss`, `eras`, `eras-short`, `slow-archives`, `buckets`, `clocks`, `budgets-restores`, `budgets-disks`, `budgets-members`, `eras-members`, `eras-clones`, `eras-disks`, `years-disks`.
@@ -137,7 +137,7 @@ What the product did:
    as [the specification](../spec/archive.md) demands, and no acknowledged entry was lost. But three plants had lost their disks, after which plants search for such eras. **Why that search did not bring it back is not traced,** since the folders had been deleted for room.
 10. Two of 187 dry runs of a lot's recall also listed a part outside the lot as becoming an escape. One of those parts got another recall's void at that moment. From reading the code, a dry run pays every step that a part is owed. This is open.
 11. The fix for (2) was incomplete. Two photos got one 503 each as they were delivered and archived, and a retry got them. From reading the code, the last attempt after a fetch did not search again. It now does, but that came after these runs, and has no test of its own.
-12. Three syncs with nothing missing cost too much. One sent 52 kB just after its tablet had let go of history. Two at tablets with forked chains took 2.6 kB, and 11 round trips. None is traced.
+12. Four syncs with nothing missing cost too much. One sent 52 kB just after its tablet had let go of history. Three at tablets that had been wiped took 2.6 kB, or 11 round trips. None is traced.
 13. Two plants of four lost their disks in a flood, and missed the barrier. The runner then never gave the `found --force` that the statuses asked for, so they ended out of touch. The earlier refusals of releases are not traced. We suspect overload, as in (7).
 
 A change that was meant for (6) is in this build, but a page still took over a minute in `years`.
@@ -150,3 +150,5 @@ The harness's faults:
 - A command that ran out of time ended the run. A backup, `mend` or `verify` now breaks its check instead, and the rest is judged.
 
 A wrong guess: we planned three minutes for a plain theme and six for one with archives. The latter took 6 to 19, mostly since each barrier that runs long adds history, which the ending must read from the archives.
+
+Product changes that landed after `0d2f4887` were in none of these runs.
